@@ -208,7 +208,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Checking players who come back](checking-players-who-come-back.md): memos and rewards on real processes, under faults.
 - [What a fault excuses](what-a-fault-excuses.md): a skew of 1 ms that excused a whole run, and weather.
 - [Feeding a crowd](feeding-a-crowd.md): a full house in the log and the lanes, with only some players connected.
-- [Bots that follow their gate](bots-that-follow.md): on a fleet, a newcomer who is sent on is played from the other machine.
+- [Bots that follow their gate](bots-that-follow.md): on a fleet, a bot moves to its gate's machine, and its other connections are relayed.
 - [Bare acknowledgements between machines](bare-acknowledgements.md): half of a full house's packets held no message.
 - [Bad hosts](bad-hosts.md): stalling single threads, and telling who was short of time.
 - [What the bots record](what-the-bots-record.md): sums of hashes in place of lists or samples.

@@ -52,7 +52,7 @@ pub struct Options {
     /// The gates on this machine, by their places in the configuration, from 0
     #[arg(long, value_name = "I,...", value_delimiter = ',')]
     near_gates: Vec<usize>,
-    /// With a part for each gate: where each of those listens. A newcomer who changes gate is then played by that gate's part
+    /// With a part for each gate: where each of those listens. Each then makes all connections to its gate, and plays everyone who moves there
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     handover: Vec<String>,
     /// In place of --players-per-connection, for connections to any other gate

@@ -84,7 +84,7 @@ struct PlanOptions {
     /// Let K players share a connection to a gate on their own machine
     #[arg(long, value_name = "K", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     players_per_connection: u16,
-    /// The same, to a gate on another machine
+    /// With --players-per-connection: the same, to a gate on another machine
     #[arg(long, value_name = "K", default_value_t = 250, value_parser = clap::value_parser!(u16).range(1..))]
     players_per_far_connection: u16,
     /// [default: webtransport, or websocket for shared connections]

@@ -115,7 +115,7 @@ pub enum Event<'a> {
 }
 
 /// QUIC packets of one connection, bare acknowledgements included.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PacketCounts {
     pub sent: u64,
     pub received: u64,

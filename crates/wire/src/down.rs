@@ -1,6 +1,7 @@
 //! What a gate says to a player.
 
 use quayside_world::{Body, BodyId, Digest, InputNumber, Tick};
+use serde::{Deserialize, Serialize};
 
 use crate::bytes::{Field, Reader, Step, codes, fields};
 use crate::packet::enclose;
@@ -85,7 +86,7 @@ pub struct Partner<'a> {
     pub address: &'a str,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Welcome {
     pub attempt: u32,
     pub player: PlayerId,
@@ -103,7 +104,7 @@ pub struct Welcome {
 }
 
 /// What is the same for everyone, and seldom changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
     /// Of two terms, the one with the higher version is the newer, whichever gate they came from.
     pub version: u64,
@@ -152,7 +153,7 @@ pub struct Close<'a> {
 }
 
 /// Why a seat or a connection was closed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Reason {
     Malformed,
     Version,

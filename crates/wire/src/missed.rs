@@ -1,13 +1,14 @@
 //! The final ticks that a player lacks, of those that a gate can still send.
 
 use quayside_world::Tick;
+use serde::{Deserialize, Serialize};
 
 use crate::Malformed;
 use crate::bytes::{Field, Reader};
 
 const OLDER_WORDS: usize = 3;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Missed {
     /// The latest final tick that the player has.
     pub newest: Tick,

@@ -1,5 +1,7 @@
 //! A packet is one datagram or one WebSocket message. It holds any number of whole messages, end to end.
 
+use serde::{Deserialize, Serialize};
+
 use crate::Malformed;
 use crate::bytes::{Field, Reader, fields};
 
@@ -13,7 +15,7 @@ pub const MAX_BATCH: usize = 1 << 16;
 pub const HEADER_BYTES: usize = 5;
 
 /// Tells apart the players who share a connection. The client picks it; a player alone takes 0.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Seat(pub u16);
 
 fields! { Seat { 0 } }

@@ -35,7 +35,7 @@ impl Standing {
 }
 
 /// A gate's word of when a player came, which the player keeps while the log cannot. Only the venue can make one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stub {
     pub came: Time,
     pub mark: u64,

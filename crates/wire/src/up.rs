@@ -2,6 +2,7 @@
 //! thing until it has its reply.
 
 use quayside_world::{BodyId, InputNumber, Intent, Tick};
+use serde::{Deserialize, Serialize};
 
 use crate::bytes::{Field, Reader, codes, fields};
 use crate::packet::enclose;
@@ -106,7 +107,7 @@ impl Field for Roles {
 }
 
 /// For one partner it only ever goes forward.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum PartnerState {
     #[default]
     Dialling,
@@ -178,7 +179,7 @@ impl Field for Purpose {
 }
 
 /// An input as its player sends it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamped {
     pub number: InputNumber,
     pub tick: Tick,

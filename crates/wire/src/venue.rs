@@ -1,6 +1,7 @@
 //! The venue as a client is told it. It may be longer than a datagram, so it is fetched in parts.
 
 use quayside_world::{Access, Block, Bounds, Heights, Terrain, Venue, Zone};
+use serde::{Deserialize, Serialize};
 
 use crate::Malformed;
 use crate::bytes::{Field, Reader, fields};
@@ -9,7 +10,7 @@ use crate::bytes::{Field, Reader, fields};
 pub const VENUE_PART_BYTES: usize = 1024;
 
 /// Stands for the bytes of one part, at every gate and in every version of the venue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PartName(pub u64);
 
 impl PartName {

@@ -5,13 +5,14 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use quayside_wire::Welcome;
+use serde::{Deserialize, Serialize};
 
 use super::CuesHad;
 
 /// The players who were last let in. A game has one, or a few.
 const MOST_KEPT: usize = 256;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Record {
     pub had: CuesHad,
     /// The venue has ended the session. Otherwise the game has, and may have taken its scene down too.

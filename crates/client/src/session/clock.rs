@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use quayside_wire::{Answer, Pong, Refusal, Time};
+use serde::{Deserialize, Serialize};
 
 use super::distance::{Distance, NEAR};
 use super::offset::{Offset, Trips};
@@ -15,7 +16,7 @@ const QUICK_FRAME_COUNTS_FOR: Duration = Duration::from_millis(300);
 
 /// One ping's two trips, in microseconds. Each is read across two clocks: `up` is the way there plus the
 /// offset between them, and `down` is the way back minus it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Sample {
     pub up: i64,
     pub down: i64,
@@ -41,7 +42,7 @@ impl Sample {
 }
 
 /// What is estimated from the samples.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Estimate {
     offset: i64,
     /// Whether the path is beyond doubt longer than [`NEAR`].
@@ -59,7 +60,7 @@ impl Estimate {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Clock {
     samples: VecDeque<Sample>,
     /// How many of the latest samples were taken since the path last changed.

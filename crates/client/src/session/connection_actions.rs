@@ -104,6 +104,11 @@ impl Session {
         Some(connection_action)
     }
 
+    /// When the first of them is due.
+    pub fn next_connection_action(&self) -> Duration {
+        self.connection_actions().map(|(due, _)| due).fold(NEVER, Duration::min)
+    }
+
     /// From now on, what is transmitted goes to a new connection. It need not have finished its handshake.
     pub fn connected(&mut self, now: Duration) {
         match self.wish {

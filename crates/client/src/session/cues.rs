@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use quayside_wire::{Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, ListPlace, Seat, Up, Welcome};
 use quayside_world::{BodyId, Tick};
+use serde::{Deserialize, Serialize};
 
 use super::cloakroom::{Record, lock};
 use super::{Cloakroom, CuesHad, Event, NEVER};
@@ -24,7 +25,7 @@ const MOST_LATELY: usize = 256;
 /// More than the cues that a gate has at once could leave.
 const MOST_GAPS: usize = 1024;
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Cues {
     /// The player has had all that matter, up to this one.
     heard: CueNumber,
@@ -41,6 +42,7 @@ pub struct Cues {
     pub are_recalled: bool,
     /// The game may have forgotten what holds, so a recalled cue that lasts is told as new.
     sets_the_scene: bool,
+    #[serde(with = "super::unsaved")]
     pub cloakroom: Option<&'static Cloakroom>,
     reply_due: Option<Duration>,
     /// What a partner was last told of `heard`.

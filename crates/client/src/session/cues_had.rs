@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use quayside_wire::{Cue, CueNumber, ListPlace, Malformed};
 use quayside_world::fnv1a;
+use serde::{Deserialize, Serialize};
 
 /// A restore can go back by a whole set list.
 const LATEST: usize = ListPlace::IN_A_LIST;
@@ -13,10 +14,10 @@ const TOPICS: usize = 1024;
 const MARK: &[u8; 4] = b"QCH1";
 
 /// Oldest first.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CuesHad(Vec<Had>);
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Had {
     /// The one that it was first told under.
     number: CueNumber,

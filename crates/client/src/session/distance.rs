@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use super::clock::{LEAST_JITTER_US, Sample};
 
 /// A player who is nearer than this, one way, always stamps the tick in which they act.
@@ -31,7 +33,7 @@ const TOGETHER: Duration = Duration::from_millis(2);
 const PLENTY: i64 = 128;
 
 /// How far the latest samples can be trusted.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Noise {
     jitter: i64,
     /// What busy computers may have added to every one of them, one way.
@@ -51,7 +53,7 @@ impl Noise {
 }
 
 /// The quickest trips of some samples in a row.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Stretch {
     began: Duration,
     count: i64,
@@ -81,7 +83,7 @@ impl Stretch {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Distance {
     first_heard: Duration,
     /// The least that a trip has taken on this path, and of how many.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use quayside_wire::{Finding, Frame, Missed, Seat, Up};
 use quayside_world::Tick;
+use serde::{Deserialize, Serialize};
 
 use super::{AT_ONCE, NEVER};
 
@@ -15,7 +16,7 @@ const RIDES_FOR: Duration = Duration::from_millis(100);
 const PATCHY_FROM: u32 = 5;
 const FRAME_EVERY: Duration = Duration::from_millis(33);
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Finals {
     missed: Missed,
     ask_from: Duration,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quayside_wire::{Frame, FrameReader, FrameReceipt, PackedFrame, Seat, Up};
+use serde::{Deserialize, Serialize};
 
 use super::NEVER;
 
@@ -12,7 +13,7 @@ const RIDES_FOR: Duration = Duration::from_millis(300);
 /// On a new seat, each waits this much longer than the last: until the first have come, frames take the room that the whole crowd needs to catch up.
 const WAITS_GROW_BY: Duration = Duration::from_millis(100);
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Frames {
     reader: FrameReader,
     told: Option<FrameReceipt>,

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use quayside_wire::{Answer, Stamped};
 use quayside_world::{InputNumber, Intent};
+use serde::{Deserialize, Serialize};
 
 /// An active intent lapses when the shard has not heard of its player for 1.7 s.
 const MAY_LAPSE_AFTER: Duration = Duration::from_millis(1_500);
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Holding {
     /// None if it is not known.
     held: Option<Intent>,

@@ -7,6 +7,7 @@ use quayside_wire::{
     Answer, INPUT_WINDOW, MAX_INPUTS, MAX_LEAD_TICKS, Schedule, Seat, Stamped, Time, Up, Welcome,
 };
 use quayside_world::{BodyId, InputNumber, Intent, Tick};
+use serde::{Deserialize, Serialize};
 
 use super::NEVER;
 use super::Platform;
@@ -70,7 +71,7 @@ pub enum CannotAct {
     Renewing,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Unanswered {
     input: Stamped,
     acted: Duration,
@@ -92,7 +93,7 @@ impl Unanswered {
 }
 
 /// The player's latest intent.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 enum Wanted {
     /// They have given none, and so are owed none.
     Nothing,
@@ -102,7 +103,7 @@ enum Wanted {
     Sent,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Inputs {
     pub body: BodyId,
     pub since: Tick,

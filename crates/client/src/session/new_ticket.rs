@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use super::{AT_ONCE, NEVER};
 
 /// Nothing answers it, so it is shown again after this, and then at gaps that double.
 const FIRST_GAP: Duration = Duration::from_millis(250);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct NewTicket {
     pub due: Duration,
     gap: Duration,

@@ -5,6 +5,8 @@
 //! the round trip is at its shortest. Otherwise it is held, and follows drift by a way that has stayed as it was.
 //! Times are in microseconds.
 
+use serde::{Deserialize, Serialize};
+
 use super::clock::{LEAST_JITTER_US, Sample};
 
 /// For how many samples in a row a step is doubted.
@@ -25,7 +27,7 @@ pub struct Trips {
     pub are_few: bool,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Offset {
     pub micros: i64,
     /// The shortest round trip so far.

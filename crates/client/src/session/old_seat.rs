@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use super::NEVER;
 
 /// The new gate's first frame follows the hello by two of these or more, so one `Roles` may be lost.
@@ -11,7 +13,7 @@ const TELL_EVERY: Duration = Duration::from_millis(20);
 const QUICK_TELLINGS: u8 = 4;
 const REMIND_EVERY: Duration = Duration::from_millis(500);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct OldSeat {
     pub duty: Duty,
     /// It was the player's own gate.
@@ -23,7 +25,7 @@ pub struct OldSeat {
     tellings: u8,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Duty {
     /// It takes inputs and sends final ticks, until the new gate's welcome.
     Hushed,

@@ -1,8 +1,9 @@
 //! The partner that the player's gate has named, and what the gate is told of it. The standby is dialled there.
 
 use quayside_wire::{Partner, PartnerState};
+use serde::{Deserialize, Serialize};
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Naming {
     /// Of the latest name from the present gate, or 0.
     serial: u32,

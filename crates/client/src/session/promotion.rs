@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use quayside_wire::Purpose;
 use quayside_world::InputNumber;
+use serde::{Deserialize, Serialize};
 
 use super::{AT_ONCE, Line, Session};
 
 /// After that the old ticket is shown again, and refused as any other.
 const RENEWED_WITHIN: Duration = Duration::from_secs(3);
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Promotion {
     can_renew: bool,
     /// The last attempt that was told to renew.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quayside_wire::{Finding, Seat, Up};
 use quayside_world::{BodyId, Tick};
+use serde::{Deserialize, Serialize};
 
 use super::NEVER;
 use super::venue::VenueFetch;
@@ -14,13 +15,13 @@ const MOST_EXACT: usize = 4;
 const MOST_TRIES: u8 = 4;
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Questions {
     exact: Vec<Query>,
     venue: Option<Box<VenueFetch>>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Query {
     about: (Tick, BodyId),
     due: Duration,

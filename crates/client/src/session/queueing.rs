@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quayside_wire::{HANG_UP_FROM, Standing, Stub};
+use serde::{Deserialize, Serialize};
 
 use super::watch::WORD_WITHIN;
 use super::{ASK_AGAIN_AFTER, Event, Line, Session};
@@ -11,7 +12,7 @@ use super::{ASK_AGAIN_AFTER, Event, Line, Session};
 const MAY_ENTER_FOR: Duration = Duration::from_millis(1_500);
 
 /// Where a player stands in the queue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueuePlace {
     /// The next to get in has place 1.
     pub place: u32,
@@ -19,7 +20,7 @@ pub struct QueuePlace {
     pub wait: Option<Duration>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Queueing {
     pub is_wanted: bool,
     /// What the present gate last said.

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use quayside_wire::{Partner, PartnerState};
+use serde::{Deserialize, Serialize};
 
 use super::partner::Naming;
 use super::watch::WORD_WITHIN;
@@ -43,7 +44,7 @@ const SHORT_OUTAGE: Duration = Duration::from_secs(10);
 const SUDDEN_QUEUE: Duration = Duration::from_millis(4_300);
 const MOST_DOUBLINGS: u32 = 7;
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Standby {
     pub call: Option<Call>,
     pub naming: Naming,
@@ -58,7 +59,7 @@ pub struct Standby {
     handshake: Option<Duration>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Call {
     dialled: Duration,
     ask_due: Duration,
@@ -77,7 +78,7 @@ pub struct Call {
     covered: Option<Duration>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
     AnyGate,
     Partner,

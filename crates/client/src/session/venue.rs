@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use quayside_wire::{PartName, Terms, VENUE_PART_BYTES, VenuePart, VenueRoot, read_venue, venue_tag};
 use quayside_world::Venue;
+use serde::{Deserialize, Serialize};
 
 use super::NEVER;
 
@@ -14,7 +15,7 @@ const MOST_PARTS: usize = (32 << 20) / VENUE_PART_BYTES;
 /// About 110 kbit/s, however far the player is. A gate has no room for parts that are asked for all at once.
 const ASK_EVERY: Duration = Duration::from_millis(60);
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct VenueFetch {
     terms: Option<Terms>,
     /// Of the newest root that has come.
@@ -27,7 +28,7 @@ pub struct VenueFetch {
 }
 
 /// How far down one version's tree the fetch has got.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Layer {
     tag: u32,
     depth: u8,

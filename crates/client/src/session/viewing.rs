@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quayside_wire::{CrowdPacket, Receipt, Seat, Up, Watch};
+use serde::{Deserialize, Serialize};
 
 use super::{AT_ONCE, NEVER};
 use crate::crowd::WholeCrowd;
@@ -27,7 +28,7 @@ const HEARD_ALONE_FOR: Duration = Duration::from_millis(50);
 // because it takes all of the budget that is left, and a client that draws nothing has no use for it. Turn it
 // on to draw the far crowd. See journal/the-whole-crowd.md.
 /// What a session does about the whole crowd.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CrowdWish {
     #[default]
     None,
@@ -36,11 +37,12 @@ pub enum CrowdWish {
     Decode,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Viewing {
     budget_kbit: u16,
     wish: CrowdWish,
     camera: Option<[u32; 2]>,
+    #[serde(with = "super::unsaved")]
     crowd: Option<Box<WholeCrowd>>,
     /// Of the present gate: the highest serial, when it came, and which of those before it have.
     heard: Option<(u16, Duration, u64)>,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quayside_world::Tick;
+use serde::{Deserialize, Serialize};
 
 /// A gate that is silent for this long, 18 frames, has failed. With much less, a brief stall of the cluster would
 /// send every player to another gate.
@@ -54,7 +55,7 @@ impl Deadlines {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Watch {
     /// Gates tried since one last served. When the whole venue is down, each is given longer than the last,
     /// so that a full house does not stampede.

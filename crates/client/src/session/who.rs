@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quayside_wire::{LoginId, MAX_FRIENDS, MAX_LOOKUPS, PlayerId, Seat, Up, WhoDown, WhoUp};
 use quayside_world::BodyId;
+use serde::{Deserialize, Serialize};
 
 use super::{Event, NEVER};
 
@@ -15,7 +16,7 @@ const MOST_OPEN: usize = 256;
 /// A body that has never joined gets no reply.
 const MOST_TRIES: u8 = 8;
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Who {
     open: Vec<Lookup>,
     /// Ids whose numbers are wanted, each with when to ask. Every gate can tell, so none is given up.
@@ -27,7 +28,7 @@ pub struct Who {
     follow_due: Option<Duration>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Lookup {
     body: BodyId,
     due: Duration,

@@ -1,5 +1,6 @@
 use std::net::{TcpListener, UdpSocket};
 use std::path::Path;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::thread;
 
 use quayside_rehearsal::manifest::{Manifest, RunFolder};
@@ -34,9 +35,11 @@ cues = [{ at_s = 1, do = "huddle", size = 10, period_s = 3 }]
 fn first_port() -> u16 {
     let is_free =
         |port| TcpListener::bind(("127.0.0.1", port)).is_ok() && UdpSocket::bind(("127.0.0.1", port)).is_ok();
+    // Tests that begin together would find the same run free.
+    static TRIED: AtomicU16 = AtomicU16::new(0);
     let offset = std::process::id() as u16 % 80;
     (0..80)
-        .map(|nth| 2000 + (nth + offset) % 80 * 100)
+        .map(|_| 2000 + (TRIED.fetch_add(1, Relaxed) + offset) % 80 * 100)
         .find(|&first| (first..first + 100).all(is_free))
         .unwrap()
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use quayside_world::{Intent, Place, PlayerRole, TICKS_PER_SECOND};
+use serde::{Deserialize, Serialize};
 
 use super::cues::{CueSheet, Directions};
 use super::huddle::Huddles;
@@ -16,15 +17,18 @@ use crate::scenario::{Action, Deed, Movement, Scenario};
 const TICK_SECONDS: f64 = 1.0 / TICKS_PER_SECOND as f64;
 
 /// A player's behaviour, without any connection. Times count from the start of the script.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Behaviour {
     directions: Directions,
     sheet: CueSheet,
     crowd: usize,
     huddles: Huddles,
     steering: Steering,
-    routes: Arc<Routes>,
+    /// Every process has its own.
+    #[serde(skip)]
+    pub routes: Arc<Routes>,
     role: PlayerRole,
+    #[serde(with = "crate::bots::saved::rng")]
     rng: Rng,
     usual_inputs_per_s: f64,
     /// Inputs that it is behind its rate by. A jump or a shove cannot wait, and is paid off afterwards.

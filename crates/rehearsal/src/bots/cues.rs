@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use quayside_world::Place;
+use serde::{Deserialize, Serialize};
 
 use crate::scenario::{Abuse, Action, Cue, Deed, Line, Movement, Way};
 
 /// What the cues that hold add up to. Of two of a kind the later counts, but lags add up.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Directions {
     pub movement: Movement,
     /// When the movement's cue was given, which its players all know.
@@ -24,7 +25,7 @@ pub struct Directions {
 }
 
 /// What `lag` cues do to one way of a link.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Lag {
     pub delay: Duration,
     pub loss: Option<f64>,
@@ -74,7 +75,7 @@ impl Directions {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct CueSheet {
     coming: VecDeque<Cue>,
     holding: Vec<Cue>,

@@ -10,6 +10,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use glam::Vec2;
 use quayside_world::{Axis, Bounds, metres};
+use serde::{Deserialize, Serialize};
 
 use crate::record::mix;
 use crate::scenario::{Crowd, Cue, Deed, Movement};
@@ -23,7 +24,7 @@ pub enum Phase {
     Scatter,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Huddles {
     seed: u64,
     square_metres_each: f32,

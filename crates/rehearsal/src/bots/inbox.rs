@@ -8,7 +8,7 @@ use super::group::GroupState;
 use super::player::Player;
 use super::prefetch::prefetch_ahead;
 use super::sockets::{Finding, News};
-use super::switchboard::{ConnectionSeat, Line, Switchboard};
+use super::switchboard::{ConnectionSeat, ELSEWHERE, Line, Switchboard};
 use super::watch::Watch;
 use super::wheel::Slot;
 use crate::record::BreachKind;
@@ -54,7 +54,7 @@ impl Inbox {
             }
         }
         for (nth, run) in runs.iter().enumerate() {
-            let hearer = |nth: usize| Some(&players[runs.get(nth)?.player as usize]);
+            let hearer = |nth: usize| players.get(runs.get(nth)?.player as usize);
             match is_fed {
                 true => prefetch_ahead::<4>(
                     nth,
@@ -70,23 +70,10 @@ impl Inbox {
                 ),
             }
             let (News { read_at, what, .. }, packet) = news.get(run.packet);
-            let (player, on) = (&mut players[run.player as usize], run.connection_seat);
-            match what {
-                Finding::Opened => player.shake_hands(read_at, on, group_state),
-                Finding::LeftLate => player.note_left_by(read_at),
-                Finding::Closed => player.lose(read_at, on, group_state),
-                Finding::Packet { arrived, .. } if is_fed => {
-                    player.receive_fed((read_at, arrived), on, &packet[run.bytes.clone()], group_state)
-                }
-                Finding::Packet { arrived, unread_since } => {
-                    group_state.watch.all_read_at = unread_since;
-                    player.receive_from_socket(
-                        (read_at, arrived),
-                        on,
-                        &packet[run.bytes.clone()],
-                        group_state,
-                    );
-                }
+            let (on, packet) = (run.connection_seat, &packet[run.bytes.clone()]);
+            match run.player {
+                ELSEWHERE => board.relay.tell(on, read_at, what, packet),
+                index => players[index as usize].take_news(on, read_at, what, packet, group_state),
             }
         }
     }

@@ -13,21 +13,40 @@ pub struct Line {
     order: Vec<(Time, usize)>,
     /// Where each is in that.
     places: Vec<usize>,
+    /// Places in the group whose players have moved away.
+    vacant: Vec<usize>,
     /// The tick, and the place in the order.
     next: (u64, usize),
 }
 
 impl Line {
-    /// For the group's next player. In a line that was empty, they have no turn before `now`.
-    pub fn add(&mut self, first_moment: Time, now: Time) {
+    /// Gives the newcomer's place in the group. In a line that was empty, they have no turn before `now`.
+    pub fn add(&mut self, first_moment: Time, now: Time) -> usize {
         let place = self.order.partition_point(|&(other, _)| other <= first_moment);
-        self.order.insert(place, (first_moment, self.places.len()));
-        self.places.push(place);
-        (place..).zip(&self.order[place..]).for_each(|(place, &(_, index))| self.places[index] = place);
+        let index = self.vacant.pop().unwrap_or(self.places.len());
+        self.order.insert(place, (first_moment, index));
+        self.places.resize(self.places.len().max(index + 1), 0);
+        self.renumber_from(place);
         self.next.1 += usize::from(place < self.next.1);
         while self.order.len() == 1 && self.next_moment() < now {
             self.next.0 += 1;
         }
+        index
+    }
+
+    pub fn remove(&mut self, index: usize) {
+        let place = std::mem::take(&mut self.places[index]);
+        self.order.remove(place);
+        self.vacant.push(index);
+        self.renumber_from(place);
+        self.next.1 -= usize::from(place < self.next.1);
+        if self.next.1 == self.order.len() {
+            self.next = (self.next.0 + 1, 0);
+        }
+    }
+
+    fn renumber_from(&mut self, place: usize) {
+        (place..).zip(&self.order[place..]).for_each(|(place, &(_, index))| self.places[index] = place);
     }
 
     pub fn next_moment(&self) -> Time {
@@ -54,6 +73,28 @@ impl Line {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn those_who_stay_in_a_line_have_every_turn_while_others_go_and_come() {
+        let (mut line, mut turns, mut rng) = (Line::default(), Vec::new(), fastrand::Rng::with_seed(1));
+        let mut last_ticks = std::collections::BTreeMap::new();
+        for now in 0..20_000 {
+            match rng.choice(last_ticks.keys().copied()).filter(|_| rng.usize(..80) < last_ticks.len()) {
+                Some(index) => drop((line.remove(index), last_ticks.remove(&index))),
+                None if rng.u8(..20) == 0 => {
+                    let index = line.add(Time(rng.u64(..33_000)), Time(now * 1000));
+                    assert_eq!(last_ticks.insert(index, None), None);
+                }
+                None => {}
+            }
+            line.take_turns_through(now, &mut turns);
+            for &(tick, index) in &turns {
+                let last = last_ticks.get_mut(&index).expect("it is in the line").replace(tick);
+                assert!(last.is_none_or(|last| last + 1 == tick) && tick.abs_diff(now * 30 / 1000) <= 1);
+            }
+            assert!(last_ticks.values().flatten().all(|last| last + 2 >= now * 30 / 1000));
+        }
+    }
 
     #[test]
     fn those_who_join_a_line_have_a_turn_in_every_later_tick_and_nobody_has_two() {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
+use serde::{Deserialize, Serialize};
 
 use super::cues::Directions;
 use crate::record::mix;
@@ -12,7 +13,7 @@ use crate::scenario::Link;
 const SENT_AGAIN_AFTER: Duration = Duration::from_millis(300);
 const MOST_LOSSES: u32 = 5;
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct EmulatedLink {
     base: Duration,
     usual_loss: f32,
@@ -21,7 +22,7 @@ pub struct EmulatedLink {
 }
 
 /// One way of a link.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Path {
     delay_micros: u32,
     jitter_micros: u32,
@@ -29,6 +30,7 @@ pub struct Path {
     duplicate: f32,
     /// How many packets it has lost so far.
     lost: u32,
+    #[serde(with = "crate::bots::saved::rng")]
     rng: Rng,
 }
 

@@ -12,8 +12,8 @@ mod abuse;
 mod behaviour;
 mod cues;
 mod dry_run;
+mod exchange;
 mod group;
-mod handover;
 mod huddle;
 mod inbox;
 mod line;
@@ -21,14 +21,17 @@ mod link;
 mod player;
 mod prefetch;
 mod raid;
+mod relay;
 mod role;
 mod routes;
+mod saved;
 mod sockets;
 mod steering;
 mod switchboard;
 #[cfg(test)]
 mod tests;
 mod timetable;
+mod trunks;
 mod watch;
 mod wheel;
 mod workers;
@@ -47,14 +50,15 @@ use rustix::time::{ClockId, clock_gettime};
 
 pub use self::dry_run::{DryRun, dry_run};
 use crate::feeding::{self, Feeding};
-use crate::record::{BotKind, Record};
+use crate::record::{BotKind, Record, mix};
 use crate::scenario::Scenario;
-use group::BotGroup;
-use handover::Handover;
+use exchange::Exchange;
+use group::{BotGroup, Mailroom};
 use raid::Raid;
 use role::Role;
 pub use routes::Routes;
 use sockets::Sockets;
+use trunks::Trunks;
 use watch::RecordWriter;
 use workers::Post;
 
@@ -87,7 +91,7 @@ pub struct Performance {
     /// If some gates are on this machine and others are not: which are, by their places in `gates`, and how many
     /// players share a connection to any other.
     pub far_sharing: Option<(Vec<usize>, NonZero<u16>)>,
-    /// If each gate has a part of its own, where those listen for newcomers who have changed gate. Otherwise it is empty.
+    /// If each gate has a part of its own, where those listen for each other. Otherwise it is empty.
     pub handover: Vec<SocketAddr>,
     /// Without one: WebTransport, or WebSocket for a shared connection, whose packets it can send together.
     pub transport: Option<Transport>,
@@ -136,23 +140,17 @@ impl Performance {
     pub fn play(&self, mut progress: impl FnMut(Duration, &Record)) -> io::Result<Record> {
         let (clock, roles) = (Clock::start(), self.roles());
         let record_writer = RecordWriter::new(self.blank_record(roles.len()));
-        let of_kind =
-            |kind| (kind, Vec::from_iter(roles.iter().filter(|it| self.kind_of(it) == kind).cloned()));
-        let kinds = [BotKind::Lean, BotKind::Control].map(of_kind);
-        let listener = self.handover.get(self.part as usize).map(TcpListener::bind).transpose()?;
-        let handover = listener.map(|it| Handover::open(it, &self.handover, role::deal(&self.scenario)));
-        let shares = Vec::from_iter(kinds.iter().flat_map(|(kind, roles)| {
-            let each = roles.len().div_ceil(self.threads_for(*kind, roles)).max(1);
-            let for_newcomers = (roles.is_empty() && handover.is_some()).then_some(&roles[..]);
-            roles.chunks(each).chain(for_newcomers).map(|roles| (*kind, roles))
-        }));
-        let sockets = shares.iter().map(|&(kind, _)| Sockets::open(self, kind, clock).map(Mutex::new));
+        let groups = self.groups(&roles);
+        let exchange = self.relays().then(|| self.open_exchange(&groups)).transpose()?;
+        let sockets = groups.iter().map(|&(kind, _)| Sockets::open(self, kind, clock).map(Mutex::new));
         let sockets = sockets.collect::<io::Result<Vec<_>>>()?;
-        let post = |(&share, sockets): (&(BotKind, &[Role]), _)| {
-            let group = BotGroup::new(self, share, record_writer.clone(), clock, sockets, handover.as_ref());
-            Post::new(group, sockets, Duration::from_millis(self.turn_ms(share.0).into()))
+        let post = |(nth, (kind, roles)): (usize, &(BotKind, Vec<Role>))| {
+            let mailroom = exchange.as_ref().map(|exchange| Mailroom::new(exchange, nth, clock.now()));
+            let group =
+                BotGroup::new(self, (*kind, roles), record_writer.clone(), clock, &sockets[nth], mailroom);
+            Post::new(group, &sockets[nth], Duration::from_millis(self.turn_ms(*kind).into()))
         };
-        let posts = &Vec::from_iter(shares.iter().zip(&sockets).map(post));
+        let posts = &Vec::from_iter(groups.iter().enumerate().map(post));
         thread::scope(|scope| {
             let spawn = |nth| {
                 thread::Builder::new()
@@ -180,6 +178,44 @@ impl Performance {
         Ok(if self.is_fed() { record.into_fed(roles.iter().map(|role| role.player)) } else { record })
     }
 
+    /// This part's players, by group. With relaying, each kind has one for those who may come, however few there are now.
+    fn groups(&self, roles: &[Role]) -> Vec<(BotKind, Vec<Role>)> {
+        let mut groups = Vec::new();
+        for kind in [BotKind::Lean, BotKind::Control] {
+            // A drawing of a full house takes as long as a few turns do.
+            let is_apart = |role: &Role| role.decodes && (self.is_on_a_fleet() || self.relays());
+            let of_kind = roles.iter().filter(|role| self.kind_of(role) == kind).cloned();
+            let (apart, roles): (Vec<_>, Vec<_>) = of_kind.partition(is_apart);
+            let each = roles.len().div_ceil(self.threads_for(kind, &roles)).max(1);
+            groups.extend(roles.chunks(each).map(|roles| (kind, roles.to_vec())));
+            groups.extend((roles.is_empty() && self.relays()).then(|| (kind, Vec::new())));
+            groups.extend((!apart.is_empty()).then_some((kind, apart)));
+        }
+        groups
+    }
+
+    fn open_exchange(&self, groups: &[(BotKind, Vec<Role>)]) -> io::Result<Exchange> {
+        let hosts = [BotKind::Lean, BotKind::Control].map(|wanted| {
+            let takes =
+                |(kind, roles): &(BotKind, Vec<Role>)| *kind == wanted && !roles.iter().any(|it| it.decodes);
+            Vec::from_iter((0..).zip(groups).filter(|(_, group)| takes(group)).map(|(nth, _)| nth))
+        });
+        let host_of = |role: &Role| {
+            let hosts = &hosts[usize::from(self.kind_of(role) == BotKind::Control)];
+            hosts[mix(role.player.0) as usize % hosts.len()]
+        };
+        let mut by_player =
+            Vec::from_iter([0].into_iter().chain(role::deal(&self.scenario).iter().map(host_of)));
+        for (nth, (_, roles)) in (0..).zip(groups) {
+            roles.iter().for_each(|role| by_player[role.player.0 as usize] = nth);
+        }
+        let part = self.part as u16;
+        let trunks =
+            Trunks::open(TcpListener::bind(self.handover[usize::from(part)])?, part, &self.handover)?;
+        let script_ends = self.start + self.scenario.duration;
+        Ok(Exchange::new(trunks, (part, self.handover.len()), (by_player, groups.len()), script_ends))
+    }
+
     /// Before a first message can be sent: QUIC's, or those of TCP, TLS and the upgrade. A connection is
     /// shared only to save the rehearsal work, and stands for each player's own by WebTransport.
     fn handshake_round_trips(&self, gate: usize) -> u32 {
@@ -191,11 +227,16 @@ impl Performance {
         self.far_sharing.is_some()
     }
 
+    /// Whether each gate's connections are made by its own part. Players who share them have no need of that.
+    fn relays(&self) -> bool {
+        (self.part as usize) < self.handover.len() && self.players_per_connection.get() == 1
+    }
+
     /// How many players share a connection to this gate.
     fn sharing_to(&self, gate: usize) -> u16 {
         match &self.far_sharing {
             _ if self.is_fed() => feeding::PLAYERS_PER_CONNECTION.get(),
-            Some((near, players)) if !near.contains(&gate) => players.get(),
+            Some((near, players)) if !near.contains(&gate) && !self.relays() => players.get(),
             _ => self.players_per_connection.get(),
         }
     }
@@ -249,8 +290,8 @@ impl Performance {
         let players: usize = roles.iter().map(work).sum();
         let players_per_thread = match kind {
             BotKind::Lean if self.is_fed() => feeding::PLAYERS_PER_THREAD as usize,
-            // A shared machine may lose half of its time to its host.
-            BotKind::Lean if self.is_on_a_fleet() => 350,
+            // A shared machine may lose half of its time to its host, or be sent half as many again from those that do.
+            BotKind::Lean if self.is_on_a_fleet() => 250,
             BotKind::Lean => 500,
             BotKind::Control => 250,
         };

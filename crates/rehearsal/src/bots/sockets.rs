@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use quayside_client::transport::{ConnectionId, Event, Hub};
 use quayside_wire::Time;
+use serde::{Deserialize, Serialize};
 
 use super::wheel::Slot;
 use super::{Clock, Performance};
@@ -22,7 +23,7 @@ pub struct News {
     pub what: Finding,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Finding {
     Opened,
     /// With the kernel's stamp, and when a read last began that left nothing waiting.
@@ -32,6 +33,8 @@ pub enum Finding {
     },
     /// Packets that had waited for room have only now left.
     LeftLate,
+    /// A packet that a relay was to send then has only now left.
+    RelayedLate(Time),
     Closed,
 }
 
@@ -96,6 +99,11 @@ impl Sockets {
         for (connection, _) in self.hub.left_late() {
             self.unheard.push(News { connection, read_at: self.clock.now(), what: Finding::LeftLate }, &[]);
         }
+    }
+
+    /// When a read last began that left nothing waiting.
+    pub fn all_read_at(&self) -> Time {
+        self.all_read_at
     }
 
     /// Replaces `news` with all that has been read since the last call.

@@ -5,6 +5,7 @@ use std::f32::consts::{PI, TAU};
 use fastrand::Rng;
 use glam::Vec2;
 use quayside_world::{Bounds, Intent, Place, Stance, metres};
+use serde::{Deserialize, Serialize};
 
 use super::huddle::{Huddles, Phase};
 use crate::scenario::Movement;
@@ -52,15 +53,17 @@ impl Wish {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Steering {
     heading: f32,
     /// This person's own speeds, as a multiple of the usual ones.
     vigour: f32,
     /// What it has in mind, a point or a direction by the movement, and until when.
+    #[serde(with = "super::saved::point")]
     aim: Vec2,
     aim_until: f32,
     /// Where it stood when the movement began or, for a wanderer, when it last checked its progress.
+    #[serde(with = "super::saved::any_point")]
     mark: Option<Vec2>,
 }
 

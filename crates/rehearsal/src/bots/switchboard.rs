@@ -7,33 +7,52 @@ use std::time::Duration;
 use quayside_client::transport::{ConnectionId, PacketCounts, Transport};
 use quayside_wire::{MAX_BATCH, MAX_DATAGRAM, Seat, Time};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
-use super::Performance;
 use super::prefetch::prefetch_line;
-use super::sockets::{News, Sockets};
+use super::relay::{Errand, LEAD, Relay, Sequence, Tidings};
+use super::sockets::{Finding, News, Sockets};
 use super::timetable::Timetable;
 use super::wheel::Slot;
+use super::{Clock, Performance};
 use crate::record::BotKind;
 
 /// A shared connection that has been silent for this long gets no new players: its gate may be dead.
 const SUSPECT_AFTER: Duration = Duration::from_millis(500);
 
+/// In place of a player's place in the group, for one who is played on another machine.
+pub const ELSEWHERE: u32 = u32::MAX;
+
+/// Names a connection on every machine: it is the player's who dialled it, and their `nth`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LineId {
+    pub player: u32,
+    pub nth: u32,
+}
+
 /// A seat on a connection. Neither is ever used again, so one that is over does nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConnectionSeat {
-    pub connection: ConnectionId,
+    pub line: LineId,
     pub seat: Seat,
     /// By its place in the list of gates.
     pub gate: u16,
     pub timetable: Timetable,
+    /// The connection is made on its gate's machine, wherever the bot is.
+    pub is_at_gate: bool,
+}
+
+impl ConnectionSeat {
+    /// For a bot of that part.
+    pub fn is_relayed(self, part: u16) -> bool {
+        self.is_at_gate && self.gate != part
+    }
 }
 
 #[derive(Debug)]
 pub struct Line {
-    connection: ConnectionId,
-    gate: usize,
-    shared: bool,
-    timetable: Timetable,
+    /// The others differ only in their number.
+    first_seat: ConnectionSeat,
     is_open: bool,
     /// Each seat's player, by its place in the group, until it hangs up.
     seats: Vec<Option<u32>>,
@@ -51,12 +70,7 @@ impl Line {
     }
 
     fn connection_seat(&self, seat: Seat) -> ConnectionSeat {
-        ConnectionSeat {
-            connection: self.connection,
-            seat,
-            gate: self.gate as u16,
-            timetable: self.timetable,
-        }
+        ConnectionSeat { seat, ..self.first_seat }
     }
 
     pub fn players(&self) -> impl Iterator<Item = (u32, ConnectionSeat)> {
@@ -67,9 +81,16 @@ impl Line {
 pub struct Switchboard<'a> {
     performance: &'a Performance,
     sockets: &'a Mutex<Sockets>,
+    clock: Clock,
     lines: FxHashMap<ConnectionId, Line>,
+    connections: FxHashMap<LineId, ConnectionId>,
     /// The shared lines, oldest first.
     shared: Vec<ConnectionId>,
+    /// The lines of this group's bots that are [at their gates](ConnectionSeat::is_at_gate), here or elsewhere.
+    in_use: FxHashMap<LineId, Sequence>,
+    pub relay: Relay,
+    /// All that had come by then has been handed to the players.
+    pub all_read_at: Time,
     pub most_lines: usize,
 }
 
@@ -79,8 +100,21 @@ fn lock(sockets: &Mutex<Sockets>) -> MutexGuard<'_, Sockets> {
 }
 
 impl<'a> Switchboard<'a> {
-    pub fn new(performance: &'a Performance, sockets: &'a Mutex<Sockets>) -> Switchboard<'a> {
-        Switchboard { performance, sockets, lines: FxHashMap::default(), shared: Vec::new(), most_lines: 0 }
+    pub fn new(performance: &'a Performance, sockets: &'a Mutex<Sockets>, clock: Clock) -> Switchboard<'a> {
+        let (lines, connections, shared, in_use, all_read_at, most_lines) = Default::default();
+        let relay = Relay::new(performance.part as u16);
+        Switchboard {
+            performance,
+            sockets,
+            clock,
+            lines,
+            connections,
+            shared,
+            in_use,
+            relay,
+            all_read_at,
+            most_lines,
+        }
     }
 
     pub fn line(&self, connection: ConnectionId) -> Option<&Line> {
@@ -95,123 +129,195 @@ impl<'a> Switchboard<'a> {
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {
-        self.lines.remove(&connection);
+        if let Some(Line { first_seat, seats, .. }) = self.lines.remove(&connection) {
+            self.connections.remove(&first_seat.line);
+            if seats != [Some(ELSEWHERE)] {
+                self.in_use.remove(&first_seat.line);
+            }
+        }
         self.shared.retain(|&other| other != connection);
     }
 
-    /// Also says whether the connection is open already.
+    /// For the player at `index`. A new connection is named `id`. Also says whether it is open already.
     pub fn connect(
         &mut self,
         now: Time,
-        player: u32,
+        (index, id): (u32, LineId),
         gate: usize,
         alone: bool,
     ) -> io::Result<(ConnectionSeat, bool)> {
-        let room = self.performance.sharing_to(gate);
+        let (room, is_at_gate) = (self.performance.sharing_to(gate), self.performance.relays() && !alone);
         let shared = !alone && room > 1;
+        let mut new = ConnectionSeat {
+            line: id,
+            seat: Seat(0),
+            gate: gate as u16,
+            timetable: Timetable::NONE,
+            is_at_gate,
+        };
+        self.in_use.extend(is_at_gate.then(|| (id, Sequence::default())));
+        if new.is_relayed(self.relay.part) {
+            self.relay.ask(new, now, Errand::Dial, &[]);
+            return Ok((new, false));
+        }
         let has_room = |line: &Line| {
-            let serves = line.gate == gate && now.since(line.heard) < SUSPECT_AFTER;
+            let serves = line.first_seat.gate == new.gate && now.since(line.heard) < SUSPECT_AFTER;
             shared && serves && line.seated < room && line.seats.len() < usize::from(u16::MAX)
         };
         let connection = match self.shared.iter().rfind(|connection| has_room(&self.lines[connection])) {
             Some(&connection) => connection,
-            None => self.dial(now, gate, shared)?,
+            None if shared => {
+                let jitters = self.performance.scenario.crowds.iter().map(|crowd| crowd.link.jitter);
+                let (jitter, turn_ms) = (jitters.min(), self.performance.turn_ms(BotKind::Lean));
+                new.timetable =
+                    Timetable::shared(room, jitter.unwrap_or_default(), self.shared.len(), turn_ms);
+                self.dial(now, new)?
+            }
+            None => self.dial(now, new)?,
         };
-        let line = self.lines.get_mut(&connection).expect("it was just found or dialled");
-        line.seats.push(Some(player));
-        line.seated += 1;
-        lock(self.sockets).hub.admit(connection, line.seated.into());
-        let seat = Seat(line.seats.len() as u16 - 1);
-        Ok((line.connection_seat(seat), line.is_open))
+        Ok(self.seat(connection, index))
     }
 
-    fn dial(&mut self, now: Time, gate: usize, shared: bool) -> io::Result<ConnectionId> {
-        let connection = lock(self.sockets)
-            .hub
-            .dial(&self.performance.gates[gate], self.performance.transport_to(gate))?;
-        let (players, turn_ms) = (self.performance.sharing_to(gate), self.performance.turn_ms(BotKind::Lean));
-        let jitters = self.performance.scenario.crowds.iter().map(|crowd| crowd.link.jitter);
-        let jitter = jitters.min().unwrap_or_default();
-        let timetable = if shared {
-            Timetable::shared(players, jitter, self.shared.len(), turn_ms)
-        } else {
-            Timetable::NONE
-        };
-        let line = Line {
-            connection,
-            gate,
-            shared,
-            timetable,
-            is_open: false,
-            seats: Vec::new(),
-            seated: 0,
-            heard: now,
-            outbox: Vec::new(),
-        };
-        self.lines.insert(connection, line);
-        self.shared.extend(shared.then_some(connection));
+    fn seat(&mut self, connection: ConnectionId, index: u32) -> (ConnectionSeat, bool) {
+        let line = self.lines.get_mut(&connection).expect("it was just found or dialled");
+        line.seats.push(Some(index));
+        line.seated += 1;
+        lock(self.sockets).hub.admit(connection, line.seated.into());
+        (line.connection_seat(Seat(line.seats.len() as u16 - 1)), line.is_open)
+    }
+
+    fn dial(&mut self, now: Time, first_seat: ConnectionSeat) -> io::Result<ConnectionId> {
+        let (performance, gate) = (self.performance, usize::from(first_seat.gate));
+        let connection =
+            lock(self.sockets).hub.dial(&performance.gates[gate], performance.transport_to(gate))?;
+        let (is_open, seats, seated, outbox) = Default::default();
+        self.lines.insert(connection, Line { first_seat, is_open, seats, seated, heard: now, outbox });
+        self.connections.insert(first_seat.line, connection);
+        self.shared.extend(first_seat.timetable.is_shared().then_some(connection));
         self.most_lines = self.most_lines.max(self.lines.len());
         Ok(connection)
     }
 
+    pub fn dial_for_another(&mut self, now: Time, on: ConnectionSeat) -> io::Result<()> {
+        let connection = self.dial(now, on)?;
+        self.seat(connection, ELSEWHERE);
+        Ok(())
+    }
+
     /// Says whether it will go with the next flush.
-    pub fn send(&mut self, connection_seat: ConnectionSeat, packet: &[u8]) -> bool {
-        let most = if connection_seat.connection.transport() == Transport::WebSocket {
-            MAX_BATCH
-        } else {
-            MAX_DATAGRAM
-        };
-        let Some(line) = self.lines.get_mut(&connection_seat.connection) else { return false };
+    pub fn send(&mut self, on: ConnectionSeat, packet: &[u8]) -> bool {
+        let Some(&connection) = self.connections.get(&on.line) else { return false };
         // A line that is not shared ends with its one seat.
-        if line.shared && line.seats[usize::from(connection_seat.seat.0)].is_none() {
-            return false;
-        }
-        if !line.shared {
-            lock(self.sockets).hub.send(line.connection, packet);
+        if !on.timetable.is_shared() {
+            lock(self.sockets).hub.send(connection, packet);
             return true;
         }
+        let most = if connection.transport() == Transport::WebSocket { MAX_BATCH } else { MAX_DATAGRAM };
+        let line = self.lines.get_mut(&connection).expect("a connection is a line");
+        if line.seats[usize::from(on.seat.0)].is_none() {
+            return false;
+        }
         if line.outbox.len() + packet.len() > most {
-            lock(self.sockets).hub.send(line.connection, &line.outbox);
+            lock(self.sockets).hub.send(connection, &line.outbox);
             line.outbox.clear();
         }
         line.outbox.extend_from_slice(packet);
         true
     }
 
+    /// Has the bots of its gate's machine send it `at` that time. Says whether they will, as far as is known here.
+    pub fn send_by_relay(&mut self, on: ConnectionSeat, at: Time, packet: &[u8]) -> bool {
+        self.in_use.contains_key(&on.line).then(|| self.relay.ask(on, at, Errand::Send, packet)).is_some()
+    }
+
     /// `bye` frees the seat, if others go on using its connection.
-    pub fn hang_up(&mut self, connection_seat: ConnectionSeat, bye: &[u8]) {
-        if self.lines.get(&connection_seat.connection).is_some_and(|line| line.seated > 1) {
-            self.send(connection_seat, bye);
-        }
-        let Some(line) = self.lines.get_mut(&connection_seat.connection) else { return };
-        line.seated -= u16::from(line.seats[usize::from(connection_seat.seat.0)].take().is_some());
-        if line.seated == 0 {
-            lock(self.sockets).hub.close(connection_seat.connection, "goodbye");
-            self.forget(connection_seat.connection);
-        }
+    pub fn hang_up(&mut self, on: ConnectionSeat, bye: &[u8]) {
+        self.leave(on, Errand::HangUp, bye);
     }
 
     /// Says nothing to the gate, then or later.
-    pub fn abandon(&mut self, connection_seat: ConnectionSeat) {
-        let Some(line) = self.lines.get_mut(&connection_seat.connection) else { return };
-        line.seated -= u16::from(line.seats[usize::from(connection_seat.seat.0)].take().is_some());
-        if line.seated == 0 {
-            lock(self.sockets).hub.abandon(connection_seat.connection);
-            self.forget(connection_seat.connection);
+    pub fn abandon(&mut self, on: ConnectionSeat) {
+        self.leave(on, Errand::Abandon, &[]);
+    }
+
+    fn leave(&mut self, on: ConnectionSeat, how: Errand, bye: &[u8]) {
+        if self.in_use.remove(&on.line).is_some() && !self.connections.contains_key(&on.line) {
+            // After every packet that is on its way there.
+            self.relay.ask(on, self.clock.now() + LEAD + Duration::from_millis(1), how, bye);
+        } else {
+            self.run_errand(on, how, bye);
         }
     }
 
-    /// Those of its connection so far, if that is QUIC and not shared.
-    pub fn packets(
-        &self,
-        ConnectionSeat { connection, .. }: ConnectionSeat,
-    ) -> Option<(ConnectionId, PacketCounts)> {
-        self.lines.get(&connection).filter(|line| !line.shared)?;
-        Some((connection, lock(self.sockets).hub.packets(connection)?))
+    /// Says whether its connection was still there.
+    pub fn run_errand(&mut self, on: ConnectionSeat, what: Errand, packet: &[u8]) -> bool {
+        if what == Errand::Send {
+            return self.send(on, packet);
+        }
+        let Some(&connection) = self.connections.get(&on.line) else { return false };
+        if what == Errand::HangUp && self.lines[&connection].seated > 1 {
+            self.send(on, packet);
+        }
+        let line = self.lines.get_mut(&connection).expect("a connection is a line");
+        line.seated -= u16::from(line.seats[usize::from(on.seat.0)].take().is_some());
+        if line.seated == 0 {
+            match what {
+                Errand::HangUp => lock(self.sockets).hub.close(connection, "goodbye"),
+                _ => lock(self.sockets).hub.abandon(connection),
+            }
+            self.forget(connection);
+        }
+        true
     }
 
-    pub fn deafen(&mut self, connection_seat: ConnectionSeat) {
-        lock(self.sockets).hub.deafen(connection_seat.connection);
+    /// For relayed news of the bot at `index`. Gives `hear` what is now in order, if the bot still has that connection.
+    pub fn take_news(&mut self, index: u32, news: (Tidings, &[u8]), mut hear: impl FnMut(Tidings, &[u8])) {
+        let (line, mut has_closed) = (news.0.on.line, false);
+        let Some(sequence) = self.in_use.get_mut(&line) else { return };
+        sequence.take(news.0, news.1, |tidings, packet| {
+            has_closed |= tidings.what == Finding::Closed;
+            hear(tidings, packet);
+        });
+        match has_closed {
+            true => drop(self.in_use.remove(&line)),
+            false => self.stop_relaying(line, index),
+        }
+    }
+
+    /// Gives the lines of a bot that moves away. Those that are here are relayed from now on.
+    pub fn part_with(&mut self, player: u32) -> Vec<(LineId, Sequence)> {
+        let lines = Vec::from_iter(self.in_use.extract_if(|line, _| line.player == player));
+        for connection in lines.iter().filter_map(|(line, _)| self.connections.get(line)) {
+            self.lines.get_mut(connection).expect("a connection is a line").seats[0] = Some(ELSEWHERE);
+        }
+        lines
+    }
+
+    /// Those of a bot that has come, and is at `index`.
+    pub fn take_on(&mut self, lines: Vec<(LineId, Sequence)>, index: u32) {
+        for (line, sequence) in lines {
+            self.in_use.insert(line, sequence);
+            self.stop_relaying(line, index);
+        }
+    }
+
+    /// If the connection is here too, and none of its news is still on the way.
+    fn stop_relaying(&mut self, line: LineId, index: u32) {
+        if let Some(connection) = self.connections.get(&line)
+            && self.relay.has_delivered(line, &self.in_use[&line])
+        {
+            self.lines.get_mut(connection).expect("a connection is a line").seats[0] = Some(index);
+        }
+    }
+
+    /// Those of its connection so far, if that is QUIC, on this machine, and not shared.
+    pub fn packets(&self, on: ConnectionSeat) -> Option<(LineId, PacketCounts)> {
+        let &connection = self.connections.get(&on.line).filter(|_| !on.timetable.is_shared())?;
+        Some((on.line, lock(self.sockets).hub.packets(connection)?))
+    }
+
+    pub fn deafen(&mut self, on: ConnectionSeat) {
+        self.connections.get(&on.line).inspect(|&&connection| lock(self.sockets).hub.deafen(connection));
     }
 
     /// Replaces `news`, and says whether more is waiting. It does not wait.
@@ -219,12 +325,16 @@ impl<'a> Switchboard<'a> {
         let mut sockets = lock(self.sockets);
         sockets.read()?;
         sockets.take_news(news);
+        self.all_read_at = sockets.all_read_at();
         Ok(sockets.hub.has_unread())
     }
 
-    /// Sends what this line holds, and all that has been sent on lines that are not shared.
-    pub fn flush_line(&mut self, connection: ConnectionId) {
-        if let Some(line) = self.lines.get_mut(&connection).filter(|line| !line.outbox.is_empty()) {
+    /// Sends what this seat's line holds, and all that has been sent on lines that are not shared.
+    pub fn flush_line(&mut self, on: ConnectionSeat) {
+        if on.timetable.is_shared()
+            && let Some(&connection) = self.connections.get(&on.line)
+            && let Some(line) = self.lines.get_mut(&connection).filter(|line| !line.outbox.is_empty())
+        {
             lock(self.sockets).hub.send(connection, &line.outbox);
             line.outbox.clear();
         }

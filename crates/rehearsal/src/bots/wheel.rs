@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 use super::prefetch::{prefetch, prefetch_after};
 
 /// Milliseconds that one turn of the wheel covers. Longer waits are rare, and go to a map.
 const SLOTS: u64 = 1024;
 
 /// What is due in one millisecond: tags, each with some bytes.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Slot<T> {
     ends: Vec<(T, u32)>,
     bytes: Vec<u8>,
@@ -33,6 +35,13 @@ impl<T: Copy> Slot<T> {
         self.ends.iter().scan(0, |start, &(tag, end)| {
             Some((tag, &self.bytes[std::mem::replace(start, end as usize)..end as usize]))
         })
+    }
+
+    fn revise(&mut self, mut visit: impl FnMut(&mut T, &[u8])) {
+        let mut start = 0;
+        for (tag, end) in &mut self.ends {
+            visit(tag, &self.bytes[std::mem::replace(&mut start, *end as usize)..*end as usize]);
+        }
     }
 
     pub fn get(&self, nth: usize) -> (T, &[u8]) {
@@ -90,13 +99,18 @@ impl<T: Copy> Wheel<T> {
     }
 
     /// Visits what is due in that millisecond, if it is within a turn of the wheel.
-    pub fn revise(&mut self, due_ms: u64, mut visit: impl FnMut(&mut T, &[u8])) {
+    pub fn revise(&mut self, due_ms: u64, visit: impl FnMut(&mut T, &[u8])) {
         if (self.next..self.next + SLOTS).contains(&due_ms) {
-            let (Slot { ends, bytes }, mut start) = (&mut self.slots[(due_ms % SLOTS) as usize], 0);
-            for (tag, end) in ends {
-                visit(tag, &bytes[std::mem::replace(&mut start, *end as usize)..*end as usize]);
-            }
+            self.slots[(due_ms % SLOTS) as usize].revise(visit);
         }
+    }
+
+    /// Visits all that it holds, each with its millisecond.
+    pub fn revise_all(&mut self, mut visit: impl FnMut(u64, &mut T, &[u8])) {
+        for due in self.next..self.next + SLOTS {
+            self.revise(due, |tag, bytes| visit(due, tag, bytes));
+        }
+        self.later.iter_mut().for_each(|(&due, slot)| slot.revise(|tag, bytes| visit(due, tag, bytes)));
     }
 
     /// Swaps the next millisecond's messages into `slot`, if it has come, and says which that was.

@@ -76,6 +76,8 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
         input_shows_ms: (&bots.input_shows_ms).into(),
         playing_again_ms: guards::playing_again(evidence),
         bots_read_delay_ms: (&bots.read_delay_ms).into(),
+        bots_behind_script_ms: (&bots.behind_script_ms).into(),
+        bots_relay_delay_ms: (&bots.relay_delay_ms).into(),
         rollback,
         islands: walk.islands.figures(),
         faults: troubles.faults(&mut violations),

@@ -24,7 +24,7 @@ const FILE: &str = "fleet.toml";
 pub struct Plan {
     /// `host:port` of each, at which it hears the others.
     pub machines: Vec<String>,
-    /// `host:port` at which the bots of each gate take newcomers over.
+    /// `host:port` at which the bots of each gate listen for those of the others.
     #[serde(default)]
     pub bots: Vec<String>,
     /// So many run no part, and only play witnesses. They come after all others but the feeders'.

@@ -68,7 +68,7 @@ pub struct Record {
     /// The most, if the parts differ.
     pub players_per_connection: u32,
     pub players_wanted: u32,
-    /// How often a newcomer was passed to the bots of another gate.
+    /// How often a bot moved to the machine of another gate.
     pub handed_over: u32,
     /// The most that each thread had open at once, added up.
     pub connections: u32,
@@ -136,7 +136,7 @@ pub struct Life {
     /// The numbers that were sent, but got no answer or only "too old to tell". The log may hold each of
     /// them once, or not at all.
     pub unsettled: RoaringBitmap,
-    /// In order. The last is from the last packet of all, and has no end.
+    /// The last is from the last packet of all, and has no end.
     pub silences: Vec<Silence>,
     /// In no order. Those that are shorter than a silence are left out.
     pub conversations: Vec<Conversation>,
@@ -328,16 +328,19 @@ impl Record {
     }
 
     /// Why the run is void, if the bots fell behind their script: by a tick more than once in a hundred
-    /// times, or ever by a second.
+    /// times, or ever by a second, which a relay may not either.
     pub fn fell_behind(&self) -> Option<String> {
         self.lateness("the bots").or_else(|| self.fed.as_ref()?.lateness("the fed bots"))
     }
 
     fn lateness(&self, whose: &str) -> Option<String> {
-        let behind = self.total(|_, _| true).behind_script_ms;
-        let (p99, worst) = (behind.quantile(0.99)?, behind.max()?);
+        let latest = |second: &Second| {
+            second.behind_script_ms.max().into_iter().chain(second.relay_delay_ms.max()).reduce(f64::max)
+        };
+        let total = self.total(|_, _| true);
+        let (p99, worst) = (total.behind_script_ms.quantile(0.99)?, latest(&total)?);
         (p99 > quayside_wire::TICK.as_secs_f64() * 1000.0 || worst > MOST_BEHIND.as_secs_f64() * 1000.0).then(|| {
-            let when = self.seconds.iter().position(|it| it.behind_script_ms.max() == Some(worst)).unwrap_or(0);
+            let when = self.seconds.iter().position(|it| latest(it) == Some(worst)).unwrap_or(0);
             format!("{whose} fell behind their script, by {p99:.0} ms at p99 and {worst:.0} ms at worst, at {when} s")
         })
     }

@@ -52,8 +52,11 @@ pub struct Second {
     pub venue_clock_ahead_micros: Option<i64>,
     /// How late the bots did what was due.
     pub behind_script_ms: Samples,
-    /// From the kernel's stamp on a packet to its reading. This and the next two are of everyone, abusers and spectators too.
+    /// From the kernel's stamp on a packet to its reading. This and the next three are of everyone, abusers and spectators too.
     pub read_delay_ms: Samples,
+    /// How late a packet went onto the socket of a connection that another machine relays.
+    #[serde(default)]
+    pub relay_delay_ms: Samples,
     /// How long players were in, summed, and the bytes that they were sent, transport overhead included.
     pub micros_present: u64,
     pub bytes_received: u64,
@@ -109,6 +112,7 @@ impl Second {
         self.venue_clock_ahead_micros = self.venue_clock_ahead_micros.max(other.venue_clock_ahead_micros);
         self.behind_script_ms.join(&other.behind_script_ms);
         self.read_delay_ms.join(&other.read_delay_ms);
+        self.relay_delay_ms.join(&other.relay_delay_ms);
         self.micros_present += other.micros_present;
         self.bytes_received += other.bytes_received;
         self.bot_cpu_micros += other.bot_cpu_micros;

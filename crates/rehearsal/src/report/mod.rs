@@ -56,6 +56,11 @@ pub struct Report {
     pub playing_again_ms: Spread,
     /// From when the kernel received a packet to when the bots read it. It is part of every age above.
     pub bots_read_delay_ms: Spread,
+    #[serde(default)]
+    pub bots_behind_script_ms: Spread,
+    /// On a fleet: how late packets for a gate on another machine were sent there. It counts against the venue.
+    #[serde(default)]
+    pub bots_relay_delay_ms: Spread,
     pub rollback: Rollback,
     pub islands: Islands,
     pub faults: Vec<Fault>,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::crowd::{MAX_INPUTS_PER_S, rate};
 use super::reader::{Field, Result, Table};
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cue {
     pub at: Duration,
     /// Without one, the cue holds to the end, or a movement until the next.
@@ -20,7 +20,7 @@ pub struct Cue {
     pub deed: Deed,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Deed {
     Move(Movement),
     Act(Action),
@@ -28,7 +28,7 @@ pub enum Deed {
 }
 
 /// Lengths are in metres, and speeds in metres a second.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Movement {
     Idle,
     Wander { area: Bounds },
@@ -39,7 +39,7 @@ pub enum Movement {
     Huddle { size: u32, period: Duration },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Action {
     Jump { bpm: f64 },
     Shove { per_s: f64 },
@@ -48,7 +48,7 @@ pub enum Action {
 }
 
 /// Something that happens to a player's connection.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Line {
     Rate { inputs_per_s: f64 },
     Lag { add: Duration, loss: Option<f64>, way: Way },
@@ -60,7 +60,7 @@ pub enum Line {
 }
 
 /// Up is from the player to the venue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Way {
     Both,
     Up,

@@ -1,6 +1,7 @@
 //! What a gate keeps of the lists that it has sent one player, and which of them the player has confirmed.
 
 use quayside_world::Tick;
+use serde::{Deserialize, Serialize};
 
 use super::list::{List, Lists, MOST_TICKS_APART, Source, prefetch};
 use super::packer::Base;
@@ -11,7 +12,7 @@ use crate::bytes::fields;
 pub const KEPT: usize = u32::BITS as usize;
 
 /// Which lists a player keeps, of those that their own gate has sent. That gate then writes others against them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FrameReceipt {
     /// The low bits of the seat's attempt.
     pub attempt: u8,

@@ -2,6 +2,7 @@
 
 use fearless_simd::Level;
 use quayside_world::Tick;
+use serde::{Deserialize, Serialize};
 
 use super::bits::BitReader;
 use super::history::{FrameReceipt, KEPT};
@@ -32,7 +33,7 @@ pub struct Scene {
 }
 
 /// Reads all the frames that one player is sent, by any gate and in any order.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct FrameReader {
     /// The one that was last added to, and the others from the latest.
     present: Option<Seat>,
@@ -40,7 +41,7 @@ pub struct FrameReader {
 }
 
 /// The lists that have come on one seat.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Seat {
     /// Its low bits.
     attempt: u8,

@@ -23,6 +23,12 @@ impl Recorder {
         Recorder { session, record: None }
     }
 
+    /// As if it had gone to another process.
+    pub fn save_and_restore(&mut self) -> postcard::Result<()> {
+        self.session = postcard::from_bytes(&postcard::to_stdvec(&self.session)?)?;
+        Ok(())
+    }
+
     /// For the calls that take only the time and give nothing.
     pub fn call(&mut self, now: Duration, name: &str, call: fn(&mut Session, Duration)) {
         call(&mut self.session, now);

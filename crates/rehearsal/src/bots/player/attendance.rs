@@ -5,6 +5,7 @@ use std::time::Duration;
 use quayside_client::Event;
 use quayside_wire::{Area, NO_BODY, PlayerId, Reason, Ticket, Time, Welcome};
 use quayside_world::BodyId;
+use serde::{Deserialize, Serialize};
 
 use super::dialling::SERVED_WITHIN;
 use super::{Player, uptime};
@@ -19,7 +20,7 @@ use crate::scenario::Abuse;
 /// A player who is thrown out comes back after this long.
 const REJOIN_AFTER: Duration = Duration::from_secs(1);
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Attendance {
     pub player: PlayerId,
     retry: Option<Duration>,
@@ -36,13 +37,13 @@ pub struct Attendance {
     pub last_picked: usize,
     /// Gates tried since it was last seated.
     pub tries: u32,
+    /// In all.
+    pub dials: u32,
     /// It is not trying to be in. It starts to at `away_until`.
     pub outside: bool,
     /// It dials no gate, and gives up on none, before this.
     pub away_until: Time,
     pub asked_to_join: Time,
-    /// When it had asked that of another gate, if it has just been handed over.
-    pub asked_elsewhere: Option<Time>,
     /// When it asked to leave, and when it wants to be back.
     pub leaving: Option<(Time, Time)>,
     pub last_body: Option<BodyId>,
@@ -74,10 +75,10 @@ impl Attendance {
             gate: first_gate,
             last_picked: first_gate,
             tries: 0,
+            dials: 0,
             outside: true,
             away_until: performance.start + role.joins,
             asked_to_join: Time::NEVER,
-            asked_elsewhere: None,
             leaving: None,
             last_body: None,
             last_frame: Time::default(),

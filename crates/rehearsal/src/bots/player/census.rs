@@ -2,20 +2,22 @@
 
 use std::time::Duration;
 
-use quayside_client::transport::{ConnectionId, PacketCounts};
+use quayside_client::transport::PacketCounts;
 use quayside_wire::Time;
+use serde::{Deserialize, Serialize};
 
 use super::Player;
 use crate::bots::group::GroupState;
-use crate::bots::switchboard::Switchboard;
+use crate::bots::switchboard::{LineId, Switchboard};
 use crate::bots::watch::{Mean, Watch};
 use crate::record::{BotKind, Means, Samples};
 
 const COUNT_EVERY: Duration = Duration::from_secs(1);
 
 /// It leaves out each second in which the player's connections changed.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
+    #[serde(skip)]
     last: Option<Reading>,
     seconds: f64,
     packets: PacketCounts,
@@ -26,7 +28,7 @@ pub struct Ledger {
 #[derive(Clone, Copy, Debug)]
 struct Reading {
     at: Time,
-    connections: [Option<ConnectionId>; 2],
+    connections: [Option<LineId>; 2],
     packets: PacketCounts,
 }
 

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use quayside_client::ConnectionAction;
 use quayside_wire::{TICK, Time, Up};
+use serde::{Deserialize, Serialize};
 
 use super::attendance::Attendance;
 use super::{Due, Player, uptime};
 use crate::bots::group::GroupState;
-use crate::bots::handover::Newcomer;
-use crate::bots::switchboard::{ConnectionSeat, Switchboard};
+use crate::bots::switchboard::{ConnectionSeat, LineId, Switchboard};
 use crate::bots::watch::{Watch, Witness};
 use crate::record::Outage;
 use crate::scenario::Abuse;
@@ -21,14 +21,16 @@ const REDIAL_AFTER: Duration = Duration::from_millis(100);
 pub const SERVED_WITHIN: Duration = Duration::from_millis(100);
 /// For this long after a stall, a player may still give up on its gate because of it.
 const STALL_MISLEADS_FOR: Duration = Duration::from_secs(2);
-/// Or the other bots may have ended.
-const HANDED_OVER_WITHIN: Duration = Duration::from_secs(2);
+/// A thread that has heard all but the last so long is not behind.
+const HEARD_WITHIN: Duration = Duration::from_millis(10);
+/// Of the script's end. A bot must have arrived before the others count who is still waiting.
+const NO_MOVES_WITHIN: Duration = Duration::from_secs(1);
 const LONG_OUTAGE: Duration = Duration::from_secs(10);
 /// The longest delay, one way, that the promises reckon with.
 const FARTHEST: Duration = Duration::from_millis(300);
 
 /// One of a player's connections.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Call {
     pub connection_seat: ConnectionSeat,
     /// That of its hello, or 0 before that.
@@ -55,10 +57,11 @@ fn hang_up(call: &mut Option<Call>, board: &mut Switchboard) {
 }
 
 impl Player {
-    /// Dials, or changes gate, if it is time to.
+    /// Dials, or changes gate, if it is time to. A thread that is behind has not heard its gates, and would take them for
+    /// dead. So it does only what was due by the time that it has `heard_until`.
     pub(super) fn attend(
         &mut self,
-        now: Time,
+        (now, heard_until): (Time, Time),
         board: &mut Switchboard,
         group_state: &mut GroupState,
     ) -> io::Result<()> {
@@ -71,44 +74,27 @@ impl Player {
             self.session.join(uptime(now));
             self.session.connected(uptime(now));
             group_state.watch.behind_script(now.since(self.attendance.away_until + TICK));
-            self.attendance.asked_to_join = self.attendance.asked_elsewhere.take().unwrap_or(now);
+            self.attendance.asked_to_join = now;
             let call = self.dial(now, self.attendance.first_gate, board, group_state)?;
             self.greet_on(now, Some(call));
         }
-        while let Some(connection_action) = self.session.connection_action(uptime(now)) {
+        let has_heard_all = now.since(heard_until) < HEARD_WITHIN;
+        while (has_heard_all || self.session.next_connection_action() <= uptime(heard_until))
+            && let Some(connection_action) = self.session.connection_action(uptime(now))
+        {
             self.run_connection_action(now, connection_action, board, group_state)?;
         }
-        self.hand_over_if_elsewhere(now, board, group_state);
         Ok(())
     }
 
-    /// Only a newcomer has so little to take along. One who waits in the queue has a place, and an abuser has a raid.
-    fn hand_over_if_elsewhere(&mut self, now: Time, board: &mut Switchboard, group_state: &mut GroupState) {
-        let Attendance { player, gate, asked_to_join, last_body: None, sits_alone: false, .. } =
-            self.attendance
-        else {
-            return;
-        };
-        let is_elsewhere = gate != group_state.performance.part as usize && self.queueing.is_none();
-        let has_time = now + HANDED_OVER_WITHIN < group_state.end;
-        if let Some(handover) = group_state.handover.filter(|_| is_elsewhere && has_time) {
-            let attempt = self.session.attempt().into();
-            handover.send(gate, Newcomer { player: player.0, asked_to_join: asked_to_join.0, attempt });
-            self.go_outside(Time::NEVER, board);
-            self.attendance.has_vanished = true;
-            group_state.watch.record().handed_over += 1;
-        }
-    }
-
-    /// For a new player, who goes on where another process has left off.
-    pub fn take_over(&mut self, now: Time, newcomer: Newcomer, gate: usize) {
-        while u64::from(self.session.attempt()) < newcomer.attempt {
-            self.session.connected(uptime(now));
-            self.session.disconnected();
-        }
-        let attendance = &mut self.attendance;
-        (attendance.first_gate, attendance.last_picked) = (gate, gate);
-        (attendance.away_until, attendance.asked_elsewhere) = (now, Some(Time(newcomer.asked_to_join)));
+    /// The part that it is to move to, as its gate is there and has answered. One that decodes the whole crowd has too much
+    /// to take along.
+    #[inline]
+    pub fn destination(&self, now: Time, group_state: &GroupState) -> Option<u16> {
+        let Call { connection_seat: on, is_open, .. } = self.call?;
+        let is_elsewhere = is_open && on.is_relayed(group_state.performance.part as u16);
+        (is_elsewhere && self.crowd_drawer.is_none() && now + NO_MOVES_WITHIN < group_state.end)
+            .then_some(on.gate)
     }
 
     fn run_connection_action(
@@ -194,7 +180,10 @@ impl Player {
         board: &mut Switchboard,
         group_state: &mut GroupState,
     ) -> io::Result<Call> {
-        let (connection_seat, is_up) = board.connect(now, self.index, gate, self.attendance.sits_alone)?;
+        self.attendance.dials += 1;
+        let id = LineId { player: self.number(), nth: self.attendance.dials };
+        let (connection_seat, is_up) =
+            board.connect(now, (self.index, id), gate, self.attendance.sits_alone)?;
         if is_up {
             self.shake_hands(now, connection_seat, group_state);
         }
@@ -211,7 +200,12 @@ impl Player {
     }
 
     /// The connection has opened at the socket. The link is above that, so the player now pays its share.
-    pub fn shake_hands(&mut self, now: Time, connection_seat: ConnectionSeat, group_state: &mut GroupState) {
+    pub(super) fn shake_hands(
+        &mut self,
+        now: Time,
+        connection_seat: ConnectionSeat,
+        group_state: &mut GroupState,
+    ) {
         let takes =
             self.link.handshake(group_state.performance.handshake_round_trips(connection_seat.gate.into()));
         group_state.schedule(now + takes, self.index, Due::Opened(connection_seat), &[]);

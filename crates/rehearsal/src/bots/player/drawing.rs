@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quayside_wire::{CROWD_OWED_AFTER, District, Time, Watch};
 use quayside_world::Tick;
+use serde::{Deserialize, Serialize};
 
 use super::{Player, uptime};
 use crate::bots::group::GroupState;
@@ -18,7 +19,7 @@ const FIGURES: usize = 1_000;
 const SLICES: usize = 3;
 const FINES: usize = 40;
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct CrowdDrawer {
     /// The player has had a line of their own, without a break, since then.
     steady_since: Time,

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use quayside_wire::{Down, INPUT_WINDOW, MAX_LEAD_TICKS, Stamped, TICK, Time, Up, View, envelopes};
 use quayside_world::{BodyId, Intent, Tick};
+use serde::{Deserialize, Serialize};
 
 use super::{Company, Due, Player, uptime};
 use crate::bots::group::GroupState;
@@ -20,7 +21,7 @@ const TIME_TO_SPARE: Duration = Duration::from_millis(8);
 const MOST_UNANSWERED: usize = 1024;
 const MOST_IN_A_PACKET: usize = 48;
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct FedPlay {
     /// The one by which its group finds it.
     body: Option<BodyId>,

@@ -25,7 +25,7 @@ use super::role::Role;
 use super::switchboard::{ConnectionSeat, Switchboard};
 use super::watch::{Attention, Watch, Witness};
 use super::wheel::Slot;
-use crate::record::{BotKind, Exact, MOST_BEHIND, mix};
+use crate::record::{BotKind, Exact, mix};
 pub use acting::sampling;
 use attendance::Attendance;
 use census::Ledger;
@@ -33,11 +33,10 @@ use dialling::Call;
 use drawing::CrowdDrawer;
 use fed::FedPlay;
 use queueing::Queueing;
-
-const TOO_FAR_BEHIND_TO_DIAL: Duration = Duration::from_millis(10);
+use serde::{Deserialize, Serialize};
 
 /// Something that is scheduled for a player, apart from its turn in each tick.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Due {
     /// Its session has something to do before its next moment.
     Wake,
@@ -46,6 +45,8 @@ pub enum Due {
     Down(ConnectionSeat),
     /// The same, since this time. It waits until the player next does anything, which is at their moment at the latest.
     DownAtMoment(ConnectionSeat, Time),
+    /// A packet is to go to the machine of its connection, and onto the socket there at this time.
+    UpToRelay(ConnectionSeat, Time),
     /// In the place of one that has been heard before the moment.
     Nothing,
     /// So has the news that the connection has ended, at the gate's end or at its own.
@@ -56,7 +57,7 @@ pub enum Due {
 }
 
 /// Which other packets that are due in the same millisecond a packet goes onto the socket with.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Company {
     Alone,
     /// Those of its shared connection, as one packet.
@@ -65,12 +66,16 @@ pub enum Company {
     Batch,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Player {
     /// Its place in its thread.
     index: u32,
     /// Its moment in the script's first tick.
     first_moment: Time,
+    /// The first in which it has not had its turn.
+    next_tick: u64,
+    /// It is played on another machine now, and this is what is left.
+    pub has_moved: bool,
     wake_at: Time,
     /// When its link last became quicker, after it had been far.
     lag_ended: Time,
@@ -101,6 +106,7 @@ pub struct Player {
     crowd_drawer: Option<Box<CrowdDrawer>>,
     census_due: Time,
     ledger: Box<Ledger>,
+    #[serde(with = "crate::bots::saved::rng")]
     rng: Rng,
 }
 
@@ -138,6 +144,8 @@ impl Player {
         Player {
             index,
             first_moment,
+            next_tick: 0,
+            has_moved: false,
             wake_at: Time::NEVER,
             lag_ended: Time::default(),
             clock_error_micros: role.clock_error_micros,
@@ -187,8 +195,14 @@ impl Player {
             (Due::Nothing, _) => return,
             (Due::Wake, _) => self.wake_at = Time::NEVER,
             (_, Some(held)) => held.push(due, bytes),
-            (Due::Up(connection_seat, _), None) => {
-                return self.put_on_socket(now, connection_seat, bytes, board, group_state);
+            (Due::Up(on, _), None) => {
+                // A stall may have held it back since before a move.
+                let has_gone = board.send(on, bytes) || board.send_by_relay(on, now, bytes);
+                return self.witness_sending(now, on, (bytes, has_gone), group_state);
+            }
+            (Due::UpToRelay(on, at), None) => {
+                let has_gone = board.send_by_relay(on, at.max(now), bytes);
+                return self.witness_sending(at.max(now), on, (bytes, has_gone), group_state);
             }
             (Due::Down(connection_seat), None) => {
                 self.hear((now, due_at), connection_seat, bytes, board, group_state)
@@ -215,8 +229,24 @@ impl Player {
         group_state.spare = waiting;
     }
 
+    /// Its turn in this tick unless it has had that on another machine, and those that it has missed on its way from there.
+    #[inline]
+    pub fn play_through(
+        &mut self,
+        tick: u64,
+        times: (Time, Time),
+        board: &mut Switchboard,
+        group_state: &mut GroupState,
+    ) -> io::Result<()> {
+        while self.next_tick <= tick {
+            self.tick(times, self.moment(self.next_tick), board, group_state)?;
+            self.next_tick += 1;
+        }
+        Ok(())
+    }
+
     /// Its turn in a tick, which was due at `moment`. It has heard all that came through its link before `heard_until`.
-    pub fn tick(
+    fn tick(
         &mut self,
         (now, heard_until): (Time, Time),
         moment: Time,
@@ -254,14 +284,22 @@ impl Player {
         if group_state.kind == BotKind::Lean && !self.attendance.outside && self.sleep_on(now, group_state) {
             return Ok(());
         }
-        // A thread that is behind has not heard its gates, and dialling others would put it further behind.
-        // But a script that has voided the run may never catch up, and its players would stay at a failed gate for good.
-        let played_until = if now.since(moment) > MOST_BEHIND { heard_until } else { moment };
-        if now.since(played_until) < TOO_FAR_BEHIND_TO_DIAL {
-            self.attend(now, board, group_state)?;
-        }
+        self.attend((now, heard_until.min(board.all_read_at)), board, group_state)?;
         self.transmit(now, group_state);
         Ok(())
+    }
+
+    pub fn number(&self) -> u32 {
+        self.attendance.player.0 as u32
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.held.is_some()
+    }
+
+    /// For one that has come from another machine.
+    pub fn move_in(&mut self, index: u32, group_state: &GroupState) {
+        (self.index, self.behaviour.routes) = (index, group_state.performance.routes.clone());
     }
 
     /// A packet that it had put onto the socket may have left only then.
@@ -323,7 +361,7 @@ impl Player {
 
     /// Whether it has nothing left to wait for. Nobody waits for an abuser's answers.
     pub fn is_settled(&self) -> bool {
-        if self.attendance.has_vanished {
+        if self.attendance.has_vanished || self.has_moved {
             return true;
         }
         let is_answered =

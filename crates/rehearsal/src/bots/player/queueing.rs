@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 use quayside_world::BodyId;
+use serde::{Deserialize, Serialize};
 
 use super::Player;
 use super::dialling::is_on;
@@ -15,7 +16,7 @@ use crate::record::Wait;
 /// Two handshakes and three exchanges, from 300 ms away.
 const READY_AGAIN_WITHIN: Duration = Duration::from_secs(5);
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Queueing {
     priority: u8,
     /// With the connection that it last spoke on.

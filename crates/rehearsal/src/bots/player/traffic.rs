@@ -10,6 +10,8 @@ use quayside_world::{BodyId, InputNumber, StateSum};
 use super::dialling::{Call, is_on};
 use super::{Company, Due, Player, uptime};
 use crate::bots::group::GroupState;
+use crate::bots::relay::LEAD;
+use crate::bots::sockets;
 use crate::bots::switchboard::{ConnectionSeat, Switchboard};
 use crate::bots::watch::Watch;
 use crate::record::{Announced, BotKind, BreachKind, Outcome};
@@ -65,26 +67,36 @@ impl Player {
             let possible = self.link.up.delay()..=self.link.up.longest();
             let times =
                 self.link.up.carry().map(|delay| connection_seat.timetable.departure(now, delay, &possible));
-            let company = match () {
-                () if connection_seat.timetable.is_shared() => Company::Line,
-                () if group_state.kind == BotKind::Control || !self.attendance.is_honest() => Company::Alone,
-                () if self.link.up.longest() >= NEAR_THE_WINDOWS_EDGE => Company::Alone,
-                () => Company::Batch,
-            };
-            times.for_each(|at| group_state.carry(at, self.index, Due::Up(connection_seat, company)));
+            for at in times {
+                let (time, due) = self.way_up(connection_seat, at, group_state);
+                group_state.carry(time, self.index, due);
+            }
             group_state.packet.clear();
         }
     }
 
-    pub(super) fn put_on_socket(
+    /// What is due, and when, for a packet that is to be on the socket `at` that time.
+    pub fn way_up(&self, on: ConnectionSeat, at: Time, group_state: &GroupState) -> (Time, Due) {
+        let company = match () {
+            () if on.is_relayed(group_state.performance.part as u16) => {
+                return (at - LEAD, Due::UpToRelay(on, at));
+            }
+            () if on.timetable.is_shared() => Company::Line,
+            () if group_state.kind == BotKind::Control || !self.attendance.is_honest() => Company::Alone,
+            () if self.link.up.longest() >= NEAR_THE_WINDOWS_EDGE => Company::Alone,
+            () => Company::Batch,
+        };
+        (at, Due::Up(on, company))
+    }
+
+    /// The packet is on the socket `now`, which for a relay may be yet to come, unless its connection had ended.
+    pub(super) fn witness_sending(
         &mut self,
         now: Time,
         connection_seat: ConnectionSeat,
-        packet: &[u8],
-        board: &mut Switchboard,
+        (packet, has_gone): (&[u8], bool),
         GroupState { watch, performance, .. }: &mut GroupState,
     ) {
-        let has_gone = board.send(connection_seat, packet);
         if has_gone && performance.is_on_a_fleet() && watch.transits.wants_a_ping(now, connection_seat.gate) {
             let others = envelopes(packet).flatten().filter(|&it| Up::inputs(it).is_none());
             for message in others.flat_map(Up::decode) {
@@ -113,10 +125,37 @@ impl Player {
         }
     }
 
+    /// What a read of one of its connections has found, on this machine or another.
+    #[inline]
+    pub fn take_news(
+        &mut self,
+        on: ConnectionSeat,
+        read_at: Time,
+        what: sockets::Finding,
+        packet: &[u8],
+        group_state: &mut GroupState,
+    ) {
+        match what {
+            sockets::Finding::Opened => self.shake_hands(read_at, on, group_state),
+            sockets::Finding::LeftLate => self.note_left_by(read_at),
+            sockets::Finding::RelayedLate(due) => {
+                self.witness.iter_mut().for_each(|witness| witness.note_relayed_late(due..read_at));
+            }
+            sockets::Finding::Closed => self.lose(read_at, on, group_state),
+            sockets::Finding::Packet { arrived, .. } if self.fed.is_some() => {
+                self.receive_fed((read_at, arrived), on, packet, group_state);
+            }
+            sockets::Finding::Packet { arrived, unread_since } => {
+                group_state.watch.all_read_at = unread_since;
+                self.receive_from_socket((read_at, arrived), on, packet, group_state);
+            }
+        }
+    }
+
     /// A packet has come off the socket. The witness reads it now, and the player when its link lets it.
     /// Of a frame the session needs only that it came and of which ticks, so an empty one goes in its place. So it does for
     /// the whole crowd, unless this player decodes that. The control's session gets the packet as it is.
-    pub fn receive_from_socket(
+    pub(super) fn receive_from_socket(
         &mut self,
         (now, arrived): (Time, Time),
         connection_seat: ConnectionSeat,
@@ -166,7 +205,7 @@ impl Player {
             }
         }
         if let Some(witness) = &mut self.witness {
-            let transport = connection_seat.connection.transport();
+            let transport = group_state.performance.transport_to(connection_seat.gate.into());
             let bytes = packet.len() + packet.len().div_ceil(MAX_DATAGRAM) * overhead_bytes(transport);
             witness.add_bytes(arrived, transport == Transport::WebSocket, bytes, &mut group_state.watch);
         }
@@ -280,7 +319,7 @@ impl Player {
     }
 
     /// The connection has ended at the socket. The player learns that after all that came before it.
-    pub fn lose(&mut self, now: Time, connection_seat: ConnectionSeat, group_state: &mut GroupState) {
+    fn lose(&mut self, now: Time, connection_seat: ConnectionSeat, group_state: &mut GroupState) {
         group_state.schedule(now + self.link.down.longest(), self.index, Due::Closed(connection_seat), &[]);
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quayside_wire::{Cue, Frame, Scene, Tier, Time};
 use quayside_world::{Body, BodyId, TICKS_PER_SECOND, Tick};
+use serde::{Deserialize, Serialize};
 
 use super::Watch;
 use crate::record::{Listener, Seen};
@@ -13,7 +14,7 @@ const COUNTED_AFTER: u64 = TICKS_PER_SECOND / 2;
 /// A newcomer's frames begin with their body, a little after their welcome.
 const TO_ARRIVE: Duration = Duration::from_millis(300);
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Attention {
     /// Whether the scenario has performers or friends. If not, frames are not worth reading.
     looks: bool,
@@ -27,7 +28,7 @@ pub struct Attention {
     listener: Listener,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Sighting {
     body: BodyId,
     is_performer: bool,

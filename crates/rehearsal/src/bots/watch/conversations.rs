@@ -1,10 +1,11 @@
 //! Which gates a player went on speaking to, and when (P6).
 
 use quayside_wire::Time;
+use serde::{Deserialize, Serialize};
 
 use crate::record::{Conversation, Silence};
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Conversations {
     /// The last with each gate.
     open: Vec<Conversation>,
@@ -16,7 +17,7 @@ impl Conversations {
     pub fn note_packet(&mut self, now: Time, gate: u16) {
         let new = Conversation { gate, span: now..now };
         match self.open.iter_mut().find(|it| it.gate == gate) {
-            Some(last) if now.since(last.span.end) < Silence::LEAST => last.span.end = now,
+            Some(last) if now.since(last.span.end) < Silence::LEAST => last.span.end = now.max(last.span.end),
             Some(last) => self.ended.extend(Some(std::mem::replace(last, new)).filter(has_lasted)),
             None => self.open.push(new),
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use quayside_wire::{Answer, INPUT_WINDOW, MAX_LEAD_TICKS, Refusal, Stamped, TICK, Time};
 use quayside_world::{BodyId, Input, InputNumber, Intent, Tick};
 use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
 
 use super::{Mean, Watch, millis_between};
 use crate::bots::prefetch::{prefetch_after, prefetch_line};
@@ -23,7 +24,7 @@ const NOT_YET: u8 = u8::MAX;
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
 /// How an input's stamp stands to the tick in which its player acted.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Lead {
     None,
     Ahead,
@@ -31,7 +32,7 @@ pub enum Lead {
 }
 
 /// An answer without its tick, which has to be the stamp.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Outcome {
     Accepted,
     Refused(Refusal),
@@ -39,7 +40,7 @@ enum Outcome {
 }
 
 /// How long an input took to show, and for how long ticks lacked it, in tenths of a millisecond.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Showing([u16; 2]);
 
 impl Showing {
@@ -55,7 +56,7 @@ impl Showing {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Entry {
     stamp: Tick,
     /// When it first went onto the socket or, until then, when it was made.
@@ -100,6 +101,16 @@ impl Entry {
         self.own_gate_after = now.since(self.at).as_millis().min((NOT_YET - 1).into()) as u8;
     }
 
+    /// A packet that is given to a relay is noted ahead of its time, so the first that was noted need not be the first to go.
+    fn overtake(&mut self, now: Time, to_partner: bool) {
+        let noted = std::mem::replace(&mut self.at, now);
+        if !to_partner {
+            self.own_gate_after = 0;
+        } else if self.own_gate_after != NOT_YET && !self.was_held_up {
+            self.reach_own_gate(noted + Duration::from_millis(self.own_gate_after.into()));
+        }
+    }
+
     /// What is wrong with getting this answer now, if anything.
     fn fault_in(&self, answer: Answer, now: Time, honest: bool) -> Option<BreachKind> {
         match (self.answer(), answer) {
@@ -114,7 +125,7 @@ impl Entry {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct InputTracker {
     body: BodyId,
     pub honest: bool,
@@ -256,6 +267,9 @@ impl InputTracker {
                 Some(entry) if is_new && !entry.arrived => {
                     (entry.at, entry.arrived) = (now, true);
                     entry.own_gate_after = if to_partner && !entry.was_held_up { NOT_YET } else { 0 };
+                }
+                Some(entry) if entry.arrived && entry.outcome.is_none() && now < entry.at => {
+                    entry.overtake(now, to_partner);
                 }
                 Some(entry) if entry.own_gate_after == NOT_YET && !to_partner => entry.reach_own_gate(now),
                 _ => {}

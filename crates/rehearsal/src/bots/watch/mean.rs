@@ -1,6 +1,8 @@
 //! A running mean, small enough to keep for each player.
 
-#[derive(Clone, Copy, Debug, Default)]
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Mean {
     sum: f32,
     count: u32,

@@ -69,6 +69,7 @@ struct Samplers {
     later_grid_gap_ms: Sampler,
     behind_script_ms: Sampler,
     read_delay_ms: Sampler,
+    relay_delay_ms: Sampler,
 }
 
 #[derive(Debug)]
@@ -148,6 +149,14 @@ impl Watch {
 
     pub fn read_delay(&mut self, delay: Duration) {
         self.samplers.read_delay_ms.record(millis(delay));
+    }
+
+    pub fn relay_delay(&mut self, delay: Duration) {
+        self.samplers.relay_delay_ms.record(millis(delay));
+    }
+
+    pub fn terms(&self) -> &[Terms] {
+        &self.terms
     }
 
     pub fn hear_terms(&mut self, terms: Terms) {
@@ -232,6 +241,7 @@ impl Watch {
             later_grid_gap_ms: samplers.later_grid_gap_ms.take(),
             behind_script_ms: samplers.behind_script_ms.take(),
             read_delay_ms: samplers.read_delay_ms.take(),
+            relay_delay_ms: samplers.relay_delay_ms.take(),
             ..std::mem::take(&mut self.counts)
         };
         let mut record = self.record_writer.record();

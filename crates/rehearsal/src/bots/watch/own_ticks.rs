@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 use quayside_world::Tick;
+use serde::{Deserialize, Serialize};
 
 use super::Watch;
 
@@ -14,7 +15,7 @@ use super::Watch;
 const DUE_AFTER: Duration = Duration::from_millis(100);
 
 /// The ticks that start after `from`, and by `until`, have been counted as owed.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct OwnTicks {
     from: Time,
     until: Time,

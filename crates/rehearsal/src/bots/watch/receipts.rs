@@ -4,6 +4,7 @@
 
 use quayside_wire::Time;
 use quayside_world::Tick;
+use serde::{Deserialize, Serialize};
 
 use super::Watch;
 use crate::record::SENT_WITHIN;
@@ -11,7 +12,7 @@ use crate::record::SENT_WITHIN;
 /// A tick that is this far behind the newest is taken never to come. It is over four seconds late by then.
 const WINDOW: u64 = u128::BITS as u64;
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Receipts {
     /// The oldest tick in the window, and a bit for it and each later one that has come.
     oldest: Tick,

@@ -5,13 +5,14 @@
 
 use quayside_wire::Time;
 use quayside_world::{Place, Tick};
+use serde::{Deserialize, Serialize};
 
 use crate::bots::prefetch::{prefetch, prefetch_line};
 
 /// About a second.
 const TICKS: u64 = 32;
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Sighting {
     tick: Tick,
     place: Place,
@@ -19,7 +20,7 @@ struct Sighting {
     known_from: Time,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Sight {
     newest: Tick,
     /// As in a view.

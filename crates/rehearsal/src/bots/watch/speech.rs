@@ -6,11 +6,12 @@
 use std::ops::Range;
 
 use quayside_wire::Time;
+use serde::{Deserialize, Serialize};
 
 use crate::record::Silence;
 
 /// The spans of a player's last two packets.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Speech {
     before: Range<Time>,
     last: Range<Time>,
@@ -30,7 +31,9 @@ impl Speech {
     /// A packet is given to the transport. Returns the silence before the last one, whose extent is now known.
     #[inline]
     pub fn hand_over(&mut self, now: Time) -> Option<Silence> {
-        if now == self.last.start {
+        // One that is given to a relay is noted ahead of its time, and others may leave before it.
+        if now <= self.last.start {
+            self.last.start = now.max(self.before.end).min(self.last.start);
             return None;
         }
         let silence = self.silence();

@@ -160,6 +160,35 @@ fn an_answer_is_timed_from_the_players_own_gate_unless_only_the_partner_has_had_
 }
 
 #[test]
+fn an_input_is_timed_alike_in_whichever_order_its_packets_are_noted() {
+    let record = |sendings: [(u64, bool); 2]| {
+        watched(|[(witness, watch), _]| {
+            let input = Stamped { number: InputNumber(1), tick: Tick(100), intent: Intent::default() };
+            witness.input_tracker.made(at(0), input, Band(1), Lead::None, watch);
+            for (millis, to_partner) in sendings {
+                witness.input_tracker.sent(at(millis), to_partner, [input.number].into_iter(), watch);
+            }
+            witness.input_tracker.answer(at(350), input.number, Answer::Accepted(Tick(100)), watch);
+        })
+    };
+    for (first, second) in [(false, false), (false, true), (true, false), (true, true)] {
+        assert_eq!(record([(320, second), (290, first)]), record([(290, first), (320, second)]));
+    }
+}
+
+#[test]
+fn a_player_is_not_surely_silent_while_a_relay_holds_their_packet_and_a_long_wait_voids_the_run() {
+    let record = watched(|[(witness, watch), _]| {
+        [100, 5000, 5100, 5200].into_iter().for_each(|millis| witness.spoke(at(millis), Some(0)));
+        witness.note_relayed_late(at(100)..at(900));
+        watch.behind_script(Duration::ZERO);
+        watch.relay_delay(Duration::from_millis(1100));
+    });
+    assert_eq!(record.lives[0].silences[0].surely(), at(900)..at(5000));
+    assert!(record.fell_behind().is_some());
+}
+
+#[test]
 fn an_input_from_before_the_schedule_restarted_is_counted_when_it_was_made() {
     let record = watched(|[(witness, watch), _]| {
         let input = Stamped { number: InputNumber(1), tick: Tick(220), intent: Intent::default() };

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use quayside_wire::Time;
+use serde::{Deserialize, Serialize};
 
 use crate::bots::prefetch::prefetch_after;
 
@@ -22,7 +23,7 @@ pub struct Packet {
 }
 
 /// A window of one second that slides over a player's packets.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Traffic {
     packets: Vec<(Time, u32)>,
     /// The stamp of the last packet from a stream, from when those that share it may have come, and their bytes.

@@ -1,22 +1,23 @@
 //! A group: those bots that one thread plays. It turns every millisecond or two: reads what has come, does what is due, and sends.
 
+mod moving;
+
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use quayside_client::transport::ConnectionId;
 use quayside_wire::{TICK, Time};
 use quayside_world::BodyId;
 use rustc_hash::FxHashMap;
 
-use super::handover::Handover;
+pub use self::moving::Mailroom;
 use super::inbox::Inbox;
 use super::line::{Line, Turn};
 use super::player::{Company, Due, Player, census, sampling};
 use super::prefetch::{prefetch, prefetch_ahead};
 use super::role::Role;
 use super::sockets::Sockets;
-use super::switchboard::Switchboard;
+use super::switchboard::{LineId, Switchboard};
 use super::watch::{RecordWriter, Watch};
 use super::wheel::{Slot, Wheel};
 use super::workers::{Progress, Script};
@@ -36,7 +37,6 @@ const MOST_READING_IN_A_TURN: Duration = Duration::from_millis(30);
 /// What a group's players share, apart from their connections.
 pub struct GroupState<'a> {
     pub performance: &'a Performance,
-    pub handover: Option<&'a Handover>,
     pub kind: BotKind,
     pub end: Time,
     /// The chance that a player takes a sample in a tick.
@@ -80,7 +80,7 @@ pub struct BotGroup<'a> {
     line: Line,
     inbox: Inbox,
     /// The packets of a slot that go onto a socket, by their place in it.
-    outgoing: Vec<(Company, ConnectionId, usize)>,
+    outgoing: Vec<(Company, LineId, usize)>,
     /// The rest, after how many turns their player's comes.
     incoming: Vec<(u32, u32)>,
     turns: Vec<Turn>,
@@ -88,6 +88,11 @@ pub struct BotGroup<'a> {
     /// For one millisecond of the wheel at a time.
     slot: Slot<(u32, Due)>,
     group_state: GroupState<'a>,
+    /// If connections are relayed.
+    mailroom: Option<Mailroom<'a>>,
+    /// A player who is to move to another machine. One goes in each turn, so that a gate which sends everybody away holds up
+    /// neither the script nor a trunk.
+    leaver: Option<usize>,
 }
 
 impl<'a> BotGroup<'a> {
@@ -97,11 +102,10 @@ impl<'a> BotGroup<'a> {
         record_writer: Arc<RecordWriter>,
         clock: Clock,
         sockets: &'a Mutex<Sockets>,
-        handover: Option<&'a Handover>,
+        mailroom: Option<Mailroom<'a>>,
     ) -> BotGroup<'a> {
         let group_state = GroupState {
             performance,
-            handover,
             kind,
             end: performance.start + performance.scenario.duration,
             sampling: sampling(performance),
@@ -116,7 +120,11 @@ impl<'a> BotGroup<'a> {
         let player = |(index, role): (u32, &Role)| Player::new(index, role, &group_state);
         let players: Vec<_> = (0..).zip(roles).map(player).collect();
         let mut line = Line::default();
-        players.iter().for_each(|player| line.add(player.moment(0), Time::default()));
+        let mut board = Switchboard::new(performance, sockets, clock);
+        for player in &players {
+            let index = line.add(player.moment(0), Time::default());
+            board.relay.take_in(player.number(), 0, index as u32);
+        }
         BotGroup {
             clock,
             players,
@@ -125,15 +133,18 @@ impl<'a> BotGroup<'a> {
             outgoing: Vec::new(),
             incoming: Vec::new(),
             turns: Vec::new(),
-            board: Switchboard::new(performance, sockets),
+            board,
+            mailroom,
+            leaver: None,
             slot: Slot::default(),
             group_state,
         }
     }
 
-    fn is_over(&self) -> bool {
+    fn is_over(&mut self) -> bool {
         let after = self.clock.now().since(self.group_state.end);
-        after >= LISTEN_AT_MOST || (after >= LISTEN_AT_LEAST && self.players.iter().all(Player::is_settled))
+        let is_settled = after >= LISTEN_AT_LEAST && self.players.iter().all(Player::is_settled);
+        after >= LISTEN_AT_MOST || (is_settled && self.mailroom.as_mut().is_none_or(Mailroom::settle))
     }
 
     /// Reading comes first. What waits in a socket is counted against the venue, and a script that waits against the bots.
@@ -166,7 +177,7 @@ impl<'a> BotGroup<'a> {
 
     /// Each player hears what is `due_at` this time just before its turn, when it is in the cache anyway.
     fn play(&mut self, slot: &Slot<(u32, Due)>, due_at: Time) -> io::Result<()> {
-        let BotGroup { clock, players, board, group_state, turns, incoming, line, .. } = self;
+        let BotGroup { clock, players, board, group_state, turns, incoming, line, leaver, .. } = self;
         let first = turns.first().map_or(0, |&(_, index)| index);
         let place_in_line = |index: usize| line.turns_between(first, index);
         incoming.clear();
@@ -195,7 +206,10 @@ impl<'a> BotGroup<'a> {
             while let Some((_, ((_, due), bytes))) = incoming.next_if(|&(place, _)| place == nth) {
                 player.handle((now, now.min(due_at)), due, bytes, board, group_state);
             }
-            player.tick((now, due_at), player.moment(tick), board, group_state)?;
+            player.play_through(tick, (now, due_at), board, group_state)?;
+            if player.destination(now, group_state).is_some() {
+                *leaver = Some(index);
+            }
         }
         for (_, ((index, due), bytes)) in incoming {
             players[index as usize].handle((now, now.min(due_at)), due, bytes, board, group_state);
@@ -210,11 +224,11 @@ impl<'a> BotGroup<'a> {
         outgoing.clear();
         for (nth, ((_, due), _)) in slot.iter().enumerate() {
             if let Due::Up(connection_seat, company) = due {
-                outgoing.push((company, connection_seat.connection, nth));
+                outgoing.push((company, connection_seat.line, nth));
             }
         }
         outgoing.sort_unstable();
-        let shares_a_call = |one: &(Company, ConnectionId, usize), other: &(Company, ConnectionId, usize)| {
+        let shares_a_call = |one: &(Company, LineId, usize), other: &(Company, LineId, usize)| {
             one.0 == other.0 && (one.0 == Company::Batch || one.0 == Company::Line && one.1 == other.1)
         };
         let (mut sent, mut now) = (0, clock.now());
@@ -231,26 +245,14 @@ impl<'a> BotGroup<'a> {
                 players[index as usize].handle((now, now), due, bytes, board, group_state);
                 sent += 1;
             }
-            board.flush_line(call[0].1);
+            if let ((_, Due::Up(connection_seat, _)), _) = slot.get(call[0].2) {
+                board.flush_line(connection_seat);
+            }
             if std::mem::replace(&mut now, clock.now()) + TICK < now {
                 let senders = call.iter().map(|&(.., nth)| slot.get(nth).0.0);
                 senders.for_each(|index| players[index as usize].note_left_by(now));
             }
         }
-    }
-
-    /// One at a time, so that the groups share them.
-    fn take_a_newcomer(&mut self) -> io::Result<()> {
-        let GroupState { performance, handover: Some(handover), kind, .. } = self.group_state else {
-            return Ok(());
-        };
-        if let Some((role, newcomer)) = handover.take(|role| performance.kind_of(role) == kind)? {
-            let mut player = Player::new(self.players.len() as u32, role, &self.group_state);
-            player.take_over(self.clock.now(), newcomer, performance.part as usize);
-            self.line.add(player.moment(0), self.clock.now());
-            self.players.push(player);
-        }
-        Ok(())
     }
 }
 
@@ -260,16 +262,20 @@ impl Script for BotGroup<'_> {
             return Ok(Progress::Over);
         }
         self.read_all()?;
-        self.take_a_newcomer()?;
+        let mut mailroom = self.mailroom.take();
+        mailroom.iter_mut().try_for_each(|room| self.open_mail(room))?;
         let mut slot = std::mem::take(&mut self.slot);
         let caught_up = self.do_what_is_due(&mut slot)?;
         self.slot = slot;
         self.board.flush();
+        mailroom.iter_mut().try_for_each(|room| self.send_mail(room))?;
+        self.mailroom = mailroom;
         Ok(if caught_up && !self.board.has_work() { Progress::CaughtUp } else { Progress::Behind })
     }
 
     fn finish(mut self) {
         let now = self.clock.now();
+        self.players.retain(|player| !player.has_moved);
         census::report(&self.players, self.group_state.kind, &self.group_state.watch);
         self.players.into_iter().for_each(|player| player.bow_out(now, &mut self.group_state.watch));
         self.group_state.watch.record().connections += self.board.most_lines as u32;

@@ -119,7 +119,15 @@ pub struct Host {
     /// Its number in a fleet. None if the whole rehearsal was on one computer.
     pub machine: Option<u16>,
     pub cores: usize,
+    /// Programs' own work, the bots' too, and the kernel's, which is mostly sending and receiving.
+    #[serde(default)]
+    pub computing_share: f64,
+    #[serde(default)]
+    pub kernel_share: f64,
     pub idle_share: f64,
+    /// The part of that in which a thread waited for a disk.
+    #[serde(default)]
+    pub disk_wait_share: f64,
     /// Time in which a virtual core had work to do, and the hypervisor did not run it.
     pub stolen_share: f64,
     pub worst_second_stolen_share: f64,

@@ -19,6 +19,7 @@ mod gaps;
 mod guards;
 mod inputs;
 mod islands;
+mod machines;
 mod overload;
 mod ownership;
 mod players;

@@ -93,6 +93,7 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
         worst_ticks: worst_ticks(evidence, &passages, &stages_ms),
         late_ticks: passages.iter().filter(|passage| passage.is_late()).map(late_tick).collect(),
         stages_ms,
+        phases: super::machines::phases(evidence, measured),
         frames_ms: super::frames::stages(evidence, measured),
         schedule_restarts: troubles.restarts(&walk.calendar, &mut violations),
         stops: super::stops::figures(evidence),
@@ -249,6 +250,7 @@ fn cluster(evidence: &Evidence, walk: &Walk) -> Cluster {
         network_per_s: evidence.manifest.network,
         probes: evidence.manifest.probes,
         hosts: evidence.manifest.hosts.clone(),
+        time_by_kind: super::machines::time_by_kind(evidence),
     }
 }
 

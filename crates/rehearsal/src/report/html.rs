@@ -145,10 +145,22 @@ fn worst_ticks(report: &Report) -> String {
 
 fn hosts(report: &Report) -> String {
     let rows = report.cluster.hosts.iter().map(|it| {
-        let shares = [it.idle_share, it.stolen_share, it.worst_second_stolen_share].map(Some).map(percent);
+        let shares = [
+            it.computing_share,
+            it.kernel_share,
+            it.idle_share,
+            it.stolen_share,
+            it.worst_second_stolen_share,
+        ]
+        .map(Some)
+        .map(percent);
         [it.name(), it.cores.to_string()].into_iter().chain(shares).collect()
     });
-    table("", &["Computer", "cores", "idle", "stolen", "stolen in its worst second"], rows)
+    table(
+        "",
+        &["Computer", "cores", "computing", "kernel", "idle", "stolen", "stolen in its worst second"],
+        rows,
+    )
 }
 
 fn faults(report: &Report) -> String {

@@ -4,6 +4,7 @@ mod chart;
 mod cost;
 mod facts;
 mod html;
+mod machines;
 mod plots;
 mod spread;
 mod terminal;
@@ -19,6 +20,7 @@ use serde::Serialize;
 use crate::manifest::{Holdings, Host, Network, Pinned, Probes};
 use crate::replay::Outcome;
 pub use cost::{Bill, Costs, MessageRates};
+pub use machines::{Finishes, Phase, Straggler, TimeSpent};
 pub use spread::Spread;
 pub use violations::{Exercised, Violations};
 
@@ -56,10 +58,8 @@ pub struct Report {
     pub playing_again_ms: Spread,
     /// From when the kernel received a packet to when the bots read it. It is part of every age above.
     pub bots_read_delay_ms: Spread,
-    #[serde(default)]
     pub bots_behind_script_ms: Spread,
     /// On a fleet: how late packets for a gate on another machine were sent there. It counts against the venue.
-    #[serde(default)]
     pub bots_relay_delay_ms: Spread,
     pub rollback: Rollback,
     pub islands: Islands,
@@ -82,6 +82,7 @@ pub struct Report {
     /// When each stage of a tick was over, counted from the tick's start.
     pub stages_ms: BTreeMap<Stage, Spread>,
     pub frames_ms: FrameStages,
+    pub phases: BTreeMap<Phase, Finishes>,
     pub worst_ticks: Vec<SlowTick>,
     pub late_ticks: Vec<LateTick>,
     pub schedule_restarts: Vec<Restart>,
@@ -275,6 +276,8 @@ pub struct Cluster {
     pub network_per_s: Option<Network>,
     pub probes: Option<Probes>,
     pub hosts: Vec<Host>,
+    /// The same, by what the machines run.
+    pub time_by_kind: BTreeMap<&'static str, TimeSpent>,
     /// By kind of message.
     pub messages_per_s: BTreeMap<String, MessageRates>,
     pub growth: Vec<Holdings>,

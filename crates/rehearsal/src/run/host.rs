@@ -9,7 +9,10 @@ use crate::manifest::Host;
 pub struct CoreTimes {
     cores: usize,
     all: u64,
+    computing: u64,
+    kernel: u64,
     idle: u64,
+    waiting_for_disk: u64,
     stolen: u64,
 }
 
@@ -24,11 +27,14 @@ impl CoreTimes {
         // The columns after these are guests' time, which the first two already hold.
         let counts = rows.next()?.split_whitespace().skip(1).take(8).map(|count| count.parse().ok());
         let counts: [u64; 8] = counts.collect::<Option<Vec<_>>>()?.try_into().ok()?;
-        let [_, _, _, idle, waiting_for_disk, _, _, stolen] = counts;
+        let [user, nice, system, idle, waiting_for_disk, interrupts, soft_interrupts, stolen] = counts;
         Some(CoreTimes {
             cores: rows.count(),
             all: counts.iter().sum(),
+            computing: user + nice,
+            kernel: system + interrupts + soft_interrupts,
             idle: idle + waiting_for_disk,
+            waiting_for_disk,
             stolen,
         })
     }
@@ -45,7 +51,10 @@ pub fn summarise(readings: &[CoreTimes]) -> Option<Host> {
     Some(Host {
         machine: None,
         cores: last.cores,
+        computing_share: last.share_since(first, |it| it.computing),
+        kernel_share: last.share_since(first, |it| it.kernel),
         idle_share: last.share_since(first, |it| it.idle),
+        disk_wait_share: last.share_since(first, |it| it.waiting_for_disk),
         stolen_share: last.share_since(first, |it| it.stolen),
         worst_second_stolen_share: seconds.fold(0.0, f64::max),
     })
@@ -64,7 +73,10 @@ mod tests {
         let host = Host {
             machine: None,
             cores: 2,
+            computing_share: 0.275,
+            kernel_share: 0.075,
             idle_share: 0.4,
+            disk_wait_share: 0.025,
             stolen_share: 0.25,
             worst_second_stolen_share: 0.5,
         };

@@ -11,57 +11,42 @@ pub const OWN: u64 = 1;
 /// Ids count up from 1, so only a venue that is very old, or wrong, shows one beyond this.
 const TABLED_IDS: usize = 1 << 20;
 
-/// A full house makes 37 million comparisons a second, so one that finds nothing new is a single load.
+/// It is filled and emptied in one go. Between two frames it would leave the cache, and each view would wait for memory.
 #[derive(Debug, Default)]
 pub struct Marks {
-    /// The lower half of each body's mark, by its id. Zero for none.
+    /// The lower half of each body's first mark, by its id. Zero for none.
     table: Vec<u32>,
-    tabled: Vec<BodyId>,
     others: BTreeMap<BodyId, u32>,
 }
 
 impl Marks {
-    /// Whether it agrees with the copy that came first.
-    #[inline]
-    pub fn compare(&mut self, mark: ViewMark) -> bool {
-        let (body, new) = (mark.body(), mark.0 as u32);
-        let index = body.0 as usize;
-        self.table.get(index).is_some_and(|&first| first | OWN as u32 == new ^ OWN as u32)
-            || self.note(body, new)
-    }
-
-    /// For a body's first view, its own player's, or one that differs.
-    #[inline(never)]
-    fn note(&mut self, body: BodyId, new: u32) -> bool {
-        let index = body.0 as usize;
-        if (self.table.len()..TABLED_IDS).contains(&index) {
-            self.table.resize((index + 1).next_multiple_of(4096), 0);
-        }
-        let first = match self.table.get_mut(index) {
-            Some(first) => {
-                self.tabled.extend((*first == 0).then_some(body));
-                first
+    /// Leaves the first mark of each body, as [`OWN`] if any of its copies was. Tells of each copy that differs from it.
+    pub fn sift(&mut self, marks: &mut Vec<ViewMark>, mut differs: impl FnMut(BodyId)) {
+        let highest = marks.iter().map(|mark| mark.body().0 as usize).max().unwrap_or(0);
+        self.table.resize(self.table.len().max(TABLED_IDS.min(highest + 1)), 0);
+        let mut kept = 0;
+        for nth in 0..marks.len() {
+            let (mark, new) = (marks[nth], marks[nth].0 as u32);
+            let first = self.first(mark.body());
+            // Which of the two it is cannot be foreseen, so there is no branch.
+            let is_first = *first == 0;
+            *first |= new & (u32::from(is_first).wrapping_neg() | OWN as u32);
+            if *first ^ new > OWN as u32 {
+                differs(mark.body());
             }
-            None => self.others.entry(body).or_default(),
-        };
-        *first = if *first == 0 { new } else { *first | new & OWN as u32 };
-        *first ^ new <= OWN as u32
+            marks[kept] = mark;
+            kept += usize::from(is_first);
+        }
+        marks.truncate(kept);
+        for mark in marks {
+            *mark = ViewMark::from_halves(mark.body(), std::mem::take(self.first(mark.body())));
+        }
+        self.others.clear();
     }
 
-    /// In no order. It leaves none.
-    pub fn take(&mut self) -> Vec<ViewMark> {
-        let tabled = self.tabled.drain(..);
-        let tabled = tabled.map(|body| (body, std::mem::take(&mut self.table[body.0 as usize])));
-        let all = tabled.chain(std::mem::take(&mut self.others));
-        all.map(|(body, half)| ViewMark::from_halves(body, half)).collect()
-    }
-
-    pub fn by_body(&self) -> impl Iterator<Item = ViewMark> {
-        let tabled = self.table.iter().zip(0..).filter(|&(&half, _)| half != 0);
-        let all = tabled
-            .map(|(half, id)| (BodyId(id), half))
-            .chain(self.others.iter().map(|(&id, half)| (id, half)));
-        all.map(|(body, &half)| ViewMark::from_halves(body, half))
+    #[inline]
+    fn first(&mut self, body: BodyId) -> &mut u32 {
+        self.table.get_mut(body.0 as usize).unwrap_or_else(|| self.others.entry(body).or_default())
     }
 }
 
@@ -74,11 +59,14 @@ mod tests {
         let mut marks = Marks::default();
         let mark = |id, half| ViewMark::from_halves(BodyId(id), half);
         let ids = [u32::MAX, 70_000, 0, 1];
-        for id in ids {
-            assert_eq!([6, 7, 6, 4].map(|half| marks.compare(mark(id, half))), [true, true, true, false]);
-        }
-        assert!(marks.by_body().eq([0, 1, 70_000, u32::MAX].map(|id| mark(id, 7))));
-        assert_eq!(marks.take().len(), ids.len());
-        assert!(ids.iter().all(|&id| marks.compare(mark(id, 4))));
+        let mut sift = |halves: &[u32]| {
+            let all = halves.iter().flat_map(|&half| ids.map(|id| mark(id, half)));
+            let (mut all, mut differing) = (Vec::from_iter(all), Vec::new());
+            marks.sift(&mut all, |body| differing.push(body.0));
+            (all, differing)
+        };
+        assert_eq!(sift(&[6, 7, 6]), (ids.map(|id| mark(id, 7)).into(), vec![]));
+        assert_eq!(sift(&[6, 7, 6, 4]), (ids.map(|id| mark(id, 7)).into(), ids.into()));
+        assert_eq!(sift(&[4]), (ids.map(|id| mark(id, 4)).into(), vec![]));
     }
 }

@@ -215,12 +215,42 @@ One computer has no slow machines, and cannot hold the crowd. Five replicas need
 Before choosing what to speed up: where does each machine's time go at the peak, thread by thread, and why does a host take time only from a busy machine? Does the host count more work than the machine sees?
 And what breaks first at 100,000, which has met only the model since home shards? One computer has no hosts and holds neither crowd. The 81 machines of the last question carry 100,000 if 60,000 are fed.
 
+**A host takes time from a machine that sleeps and wakes, not from one that is busy.** This was the worst set yet: the median gate's machine lost a quarter of its time, and a quarter of them over 60%.
+[The peak](../benchmarks/runs/shared-machines/l1-peak-08a0e10c.json) had 815 late ticks and is void. A sim machine that used 0.3 of a core lost 66%, so our earlier reading, that only busy machines lose time, was wrong. Then all 81 ran a probe at once:
+
+| On each machine | Time lost by a thread: the median machine | The worst five |
+|---|---|---|
+| One thread spins | 0% | 5 to 11% |
+| Six spin, which is twice the show's load | 1% | 17 to 44% |
+| One sleeps 1 ms at a time | 3% | 19 to 31% |
+| Six work and sleep for 0.3 ms in turn | 4% | 41 to 60% |
+
+The show switches threads 20,000 to 34,000 times a second on each machine, and most of that is the tunnel's. The hosts' own count of the busiest machines, 60 to 64% of eight cores, is about what the machines saw.
+[Where the time goes](where-the-time-goes.md) has the threads.
+
+**At [100,000](../benchmarks/runs/shared-machines/l2-hundred-thousand-08a0e10c.json) the doors shut at 87,000,** and 1,523 of 2,700 ticks were late. It is void too. The cliff of retries did not return: the median tick was announced at 358 ms, to the end.
+Sim nodes on machines that lost their time declared overload. Gates sent 45,755 players on, of 30,000, which undid the home shards, so there were 40,000 batches a second. A frontend computed 2.6 times as long for a player as at 40,000.
+
 ## The thirteenth question
 
 A thread that spins loses next to nothing on those hosts, and one that sleeps loses a tenth or more. Does a full house do better if idle cores poll in place of halting?
 It is played with and without, in turn, on one set. Machines are only as large as their work, so that little is spent on polling: three cores for the log's, four for sim nodes' and six for gates'.
 
+**No. But on those smaller machines no tick was late without it.** 08a0e10c, without link-time optimisation, on 69 machines, in this order:
+
+| Cores that poll | Verdict | Late ticks | Median, worst finality | Acknowledgement, p99 | Guards missed |
+|---|---|---|---|---|---|
+| [All](../benchmarks/runs/shared-machines/m1-peak-awake-08a0e10c.json), by `/dev/cpu_dma_latency` | fail | 12 | 343, 440 | 74 | 7 |
+| [None](../benchmarks/runs/shared-machines/m2-peak-08a0e10c.json) | void | 0 | 329, 390 | 49 | 4 |
+| [All but one](../benchmarks/runs/shared-machines/m3-peak-awake-08a0e10c.json), which the parts were kept off | fail | 0 | 336, 394 | 63 | 5 |
+
+With all polling, every machine lost about a quarter of a core, whatever its size. That looks like a quota which the machine's own emulator also draws on. With one left out, machines lost as much as with none. So nothing was built.
+The set differs from the last, so we cannot say how much is owed to smaller machines. They cost half as much, and later sets are like them.
+
 ## The fourteenth question
 
 No input may be missing from provisional state for over 100 ms, but every run has a round that ends after 200. Does the host take the core, or does the thread wait for another, for a page or for its own work?
 It does not show on one computer. Ten gates with their full load will do, so the other 30,000 players are fed, on 28 machines.
+
+**The host takes a core for up to 65 ms, and the guest's scheduler makes 200 of it.** That came in one episode of two seconds, on one machine of ten, and cost 23 of [the run's](../benchmarks/runs/shared-machines/n1-peak-fed-08a0e10c.json) 25 late ticks.
+[Real-time priority](who-goes-first.md#real-time-priority) removes the second part. [That run](../benchmarks/runs/shared-machines/n2-peak-fed-real-time-08a0e10c.json) is void, as a feeder fell behind, and had four late ticks while the crowd joined, when the host took one core for 195 ms.

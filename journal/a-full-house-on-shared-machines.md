@@ -223,7 +223,7 @@ And what breaks first at 100,000, which has met only the model since home shards
 | One thread spins | 0% | 5 to 11% |
 | Six spin, which is twice the show's load | 1% | 17 to 44% |
 | One sleeps 1 ms at a time | 3% | 19 to 31% |
-| Six work and sleep for 0.3 ms in turn | 4% | 41 to 60% |
+| Six work and sleep for 0.3 ms in turn | 3% | 41 to 60% |
 
 The show switches threads 20,000 to 34,000 times a second on each machine, and most of that is the tunnel's. The hosts' own count of the busiest machines, 60 to 64% of eight cores, is about what the machines saw.
 [Where the time goes](where-the-time-goes.md) has the threads.

@@ -82,8 +82,13 @@ def rehearse(entry, program, out):
         (_, said), file = run(command, 900), out / "report.json"
         REHEARSED[entry.story, entry.flags] = said, json.loads(file.read_text()) if file.exists() else None
     said, report = REHEARSED[entry.story, entry.flags]
-    if not report or any(report["violations"][promise] for promise in SAFETY):
-        return False, f"FAILED {entry.story}: it gave a wrong answer, or no report\n{said[-6000:]}"
+    if not report:
+        return False, f"FAILED {entry.story}: it gave no report\n{said[-6000:]}"
+    if broken := [promise for promise in SAFETY if report["violations"][promise]]:
+        # First and last, as a log that is cut short keeps one end.
+        why = "\n".join(reason for reason in report["reasons"] if reason.split()[0] in broken)
+        heading = f"FAILED {entry.story}: it broke {', '.join(broken)}"
+        return False, f"{heading}\n{why}\n\n{said[-3000:]}\n\n{heading}\n{why}"
     guard = next((it for it in report["guards"] if it["name"] == entry.check and it["figure"] is not None), None)
     if not guard and report["verdict"] == "void":
         return True, f"SKIPPED: the run of {entry.story} was void, and did not measure '{entry.check}'"

@@ -12,9 +12,10 @@ use super::walk::{Frame, State};
 use crate::report::{self, CrowdSecond, Picture};
 
 /// An island of so many fits a node whatever the directors say: 1,500, or one lot's share of a crowd that has a lot for each 3,000,
-/// and four at least.
-fn least_fit(bodies: usize, nodes: usize) -> usize {
-    (bodies / bodies.div_ceil(3_000).max(4).min(nodes).max(1)).max(1_500)
+/// and four at least, or half of what the log shows that the mean of its `lots` had.
+fn least_fit(bodies: usize, nodes: usize, lots: usize) -> usize {
+    let share = bodies / bodies.div_ceil(3_000).max(4).min(nodes).max(1);
+    share.max(bodies / lots.max(1) / 2).max(1_500)
 }
 
 /// The islands of every tick of the script.
@@ -61,7 +62,8 @@ impl<'a> IslandWatch<'a> {
     /// A director's record can only make the guard stricter.
     fn fits(&self, frame: &Frame) -> usize {
         let recorded = self.fits.range(..frame.tick()).next_back().map_or(0, |(_, &fits)| fits);
-        recorded.max(least_fit(frame.before.bodies.len(), self.nodes))
+        let lots = frame.entry.tick_events.peopled().count();
+        recorded.max(least_fit(frame.before.bodies.len(), self.nodes, lots))
     }
 
     pub fn observe(&mut self, frame: &Frame) {
@@ -159,5 +161,17 @@ impl<'a> IslandWatch<'a> {
             picture.lots.entry(owned.lot.0).or_default().push([body.place().x, body.place().y].map(metres));
         }
         Some(picture)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_fits_a_node_goes_by_the_crowd_the_nodes_and_the_lots_that_were_stepped() {
+        let cases = [(2_000, 8, 3), (8_500, 16, 4), (40_000, 400, 14), (40_000, 8, 8), (10_000, 8, 1)];
+        let fits = cases.map(|(bodies, nodes, lots)| least_fit(bodies, nodes, lots));
+        assert_eq!(fits, [1_500, 2_125, 2_857, 5_000, 5_000]);
     }
 }

@@ -12,6 +12,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | Two restores use the same tick numbers | `server` | `a_later_restore_starts_beyond_an_earlier_though_the_clock_is_wrong` |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | A gate's machine loses most of its time | | **None.** `a_gate_that_runs_for_a_tenth_of_the_time_keeps_no_player_and_costs_no_far_newcomer_a_tick` allows for the refused inputs |
+| An intent can outlast its 2 s | | **None.** [Rehearsals whose parts were stopped](bug-an-intent-outlasts-an-election.md#the-search) show it |
 | A gate and its partner stall together | `simulator` | `no_tick_is_late_though_every_gate_loses_a_third_of_its_time`, `two_gates_that_lose_half_their_time_cost_no_tick_after_three_seconds` |
 | Gates that all lose over half of their time | | **None.** The simulator charges a gate nothing for reading. [A rehearsal](../catching-up-under-overload.md#on-real-processes) shows it |
 | A full house misses guards; 100,000 are late | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |
@@ -477,6 +478,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [A double could outlive `prune`](bug-a-double-outlives-a-prune.md)
 - [clients-1, and 3 to 7](bug-clients-1-the-console-and-the-page.md): the console's Undo made a deck solid, and other faults of the console and the page
 - [clients-2](bug-clients-2-a-c-game-cannot-leave-the-queue.md): a C game could not leave the queue
+- [An intent outlasted its 2 s after an election](bug-an-intent-outlasts-an-election.md): and the verdicts that a slow computer could turn
 - [A gate went on naming a body that had left](bug-a-gate-names-a-leaver.md)
 - [W5](bug-w5-the-consoles-map-jumps.md): the console's map jumped under the pointer, and other things that it showed were not so
 - [The console showed a tick as sealed before its window had closed](bug-a-tick-sealed-too-soon.md)

@@ -287,7 +287,7 @@ pub const LAPSE_AFTER: Duration = Duration::from_millis(1_900);
 /// How often a shard's leader looks for silent players.
 pub const SCAN_EVERY: Duration = Duration::from_millis(100);
 /// A replica that has not scanned for this long was paused or did not lead, or its clock has jumped. It listens
-/// for as long again before it calls anyone silent whose gates it has not heard all the while.
+/// before it calls anyone silent whose gates it has not heard all the while: for as long again, if its group has been away.
 pub const LISTEN_FOR: Duration = Duration::from_millis(500);
 
 const _: () = {

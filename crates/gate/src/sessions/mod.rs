@@ -555,6 +555,7 @@ impl Sessions {
                 connections.displace(other.outlet, other.seat);
             }
         }
+        let greeted = connections.waiting_since(caller).unwrap_or(context.now);
         let pairing =
             connections.entry(caller.outlet.connection, caller.seat).and_then(|it| it.pairing.take());
         let is_paired =
@@ -584,7 +585,7 @@ impl Sessions {
                 if admitted.follows_a_restore { since } else { context.announcements.latest().max(since) };
             *player.cues = CueCursor::of_newcomer(came);
         }
-        player.heard.note(context.now);
+        player.heard.note(greeted);
         player.sight.next_final = first_timely_tick(context).max(Some(since));
         self.welcome(body, purpose == Purpose::Join && !is_paired, context, connections);
     }

@@ -294,6 +294,18 @@ fn replicas_are_told_of_a_players_last_packet_until_the_tick_of_its_lapse_is_fin
     assert!(matches!(rig.heard_reports[..], [(BodyId(1), when), _, _] if when.since(sent) <= ms(2)));
 }
 
+#[test]
+fn a_player_whose_seat_comes_late_is_reported_as_heard_at_their_hello() {
+    let mut rig = small_venue();
+    rig.lose = Box::new(|_, message| matches!(message, Message::SessionReply(_)));
+    let sent = rig.now;
+    rig.admit([1]);
+    rig.lose = Box::new(|_, _| false);
+    rig.run(ms(1000));
+    assert!(!rig.heard_reports.is_empty());
+    assert!(rig.heard_reports.iter().all(|&(_, when)| when.since(sent) <= ms(2)), "{:?}", rig.heard_reports);
+}
+
 /// P6. A forged ticket counts for nothing.
 #[test]
 fn the_shards_are_told_of_a_player_whose_resume_waits_or_is_refused_for_a_drain() {

@@ -144,13 +144,18 @@ impl Liveness {
         let is_behind = self.is_behind(now, open);
         if now < self.next_scan && !(is_behind && open.control_sealed > self.scanned_for) {
             return Vec::new();
-        } else if now >= self.next_scan + LISTEN_FOR {
-            (self.listens_until, self.listens_after, self.holds_seals) =
-                (now + LISTEN_FOR, open.sealed, false);
         }
         // Nobody can then be seated, and no tick is stepped. So a body whose player is not known waits.
         let control_is_away =
             self.schedules[0].is_none_or(|it| now > it.window_closes(open.control_sealed.next()));
+        if now >= self.next_scan + LISTEN_FOR {
+            // After a mere change of leader ticks go on being sealed, so a lapse cannot wait for long. Nor need it: no link has
+            // just come back, and within one report the followers have named any gate that only they hear.
+            let has_just_started = self.since.is_none_or(|since| now < since + LISTEN_FOR);
+            let was_away = is_behind || control_is_away || has_just_started;
+            self.listens_until = now + if was_away { LISTEN_FOR } else { REPORT_HEARD_EVERY };
+            (self.listens_after, self.holds_seals) = (open.sealed, false);
+        }
         // It may be this group that is cut off. It can seal nothing meanwhile, so it loses nothing by listening on.
         if control_is_away && self.reporters.have_all_gone_quiet(now) {
             (self.listens_until, self.listens_after) = (now + LISTEN_FOR, open.sealed);

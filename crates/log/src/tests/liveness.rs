@@ -95,6 +95,20 @@ fn a_silent_players_intent_ends_within_two_seconds_if_its_shards_leader_dies_jus
     }
 }
 
+#[test]
+fn a_silent_players_intent_ends_within_two_seconds_if_their_partner_is_dead_and_the_lead_changes_just_then() {
+    for after in (1500..2100).step_by(50) {
+        let (mut rig, body) = running_player();
+        rig.hear_for(seconds(1), ms(200), 1, body);
+        let last = rig.hear_for(seconds(1), ms(200), 0, body);
+        rig.repeat_until(last + ms(after), body, last);
+        rig.kill(rig.leader(SHARD).unwrap());
+        rig.repeat_until(last + seconds(4), body, last);
+        let walked = rig.lapses()[0].since(rig.witness.cluster_state().schedule.tick_at(last));
+        assert!((45..=60).contains(&walked), "it walked on for {walked} ticks");
+    }
+}
+
 /// Gate 0 hears the player for 12 s, and its clock is `behind`. Each of its reports waits as long as `queue` says, given how
 /// long it has been reporting, and gate 1's as `other_queue` does. Returns how many ms after the last packet each lapse came.
 fn lapses_behind_a_queue(

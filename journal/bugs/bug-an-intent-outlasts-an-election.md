@@ -1,0 +1,64 @@
+# An intent outlasted its 2 s after an election, if a gate had died
+
+**How it showed.** `./test` failed once on a busy computer: `far-side.toml` had "given a wrong answer". The message kept only the report's end, and the log only its beginning, so the promise was not named, and the record was gone.
+What was left: syncs of over 100 ms, bots 1.6 s behind, every player let in, and no tick final later than about 460 ms. The message now names the promises and their reasons, first and last.
+
+**The cause below is inferred for that run.** It is the only way that we found for that scenario to break a promise of safety with so few late ticks.
+
+## The search
+
+Parts and bots were stopped with signals, at random, on a computer whose load was 50 to 100.
+
+| Runs | Starved | Wrong answers | Mistimed intents |
+|---|---|---|---|
+| 23 of `far-side.toml`, with 800 or 1,500 players | Bots, any part, or only by the load | 0 | 25 in one run, among late ticks |
+| 9 with a silence, a reconnection or a bad line in every second, and no fault | The same | 0 | 0 |
+| 2 in which bots did not dial for 12 s, as when they are under a second behind | | 0 | 0 |
+| 9 of `closing-time.toml`, with 300 players | The control group, or anything, for up to 3.5 s | 0 | In three runs, among late ticks |
+| **2 with a silence in every second, a gate dead for 5 s, and a shard's replicas stopped for up to 150 ms** | | 0 | **In both, and only while the gate was dead** |
+
+Heavy starving hid it: the check does not call a mistimed intent wrong near a late tick. Wrong guesses, from reading: frames written against lists that the bots' second reader lacks, the far crowd's fine bytes, and bots that speak to a dead gate.
+
+## Cause
+
+A new leader listened for 500 ms before it called a player silent, if any gate that had reported them in the last minute was now quiet. That gate might be one whose link was just coming back.
+But ticks go on being sealed meanwhile, and a lapse has only about 400 ms to spare. So with a dead gate, an election in the half second before a lapse made it late.
+
+In `far-side.toml` half the crowd falls silent at 20 s, and a gate dies at 22. On a quick computer the lapses fall due just before that. With bots 0.6 s behind they fall due once the gate is quiet, and slow disks bring elections.
+
+## Fix
+
+- After a mere change of leader it listens for one report, 200 ms. By then the followers have named any gate that only they hear, and a leader that is giving way ends no such intent. After an outage or a restart it still listens for 500 ms, and may hold its seals.
+- A gate dated a player's last packet at their seating, which waits for the control group. It now takes the hello's arrival. This was found by reading.
+
+| Other option | Why not |
+|---|---|
+| Forget a quiet gate sooner than after a minute | The lapses of the first seconds after its death would still be late, and those are this case |
+| The old leader passes on whom it has heard | A new message, for what the followers' lists of callers already tell |
+
+**Cost.** If the new leader is cut off from a player's only gate, and no follower tells it so within 200 ms, that player's intent ends 300 ms sooner than it did.
+
+**Tests.** `a_silent_players_intent_ends_within_two_seconds_if_their_partner_is_dead_and_the_lead_changes_just_then` and `a_player_whose_seat_comes_late_is_reported_as_heard_at_their_hello`.
+
+## Verdicts that a slow computer could turn
+
+The 2 s of an intent are a deadline, so a venue that is starved enough misses them. The check took that for a wrong answer unless a tick was late nearby, but reports travel by threads that no tick waits for.
+
+| Verdict | Rested on | Now |
+|---|---|---|
+| An intent ended late | No late tick nearby | Also on how late. It breaks P4 if the recorded waits of the worst gate thread and the worst replica, with 200 ms for each election, cover all of that. Otherwise P6 |
+| An intent ended early | No tick sent 1.4 s late | P4 too if those waits exceed the 300 ms that a report has to spare |
+| A body joined over 2 s after its player gave up | Nothing | P4 if those waits cover the rest |
+| A final tick that nobody stepped | A killed node's record lacking at most 200 ms, and having no holes | The last event that it did write. With holes in a node's record the run is void, and this is not judged |
+| The archived log ends too soon | The archive catching up in 30 s | It is waited for while it advances |
+
+P4 fails a run that is not void, so the first three let no run pass that failed before. An intent that never ends is P6 on any computer, as the waits are counted only over its 2.3 s.
+
+Still open: a queue beyond a bot's socket is in no record. And elections under 200 ms apart can still put a lapse off.
+
+## The miss that must show
+
+`audit/quick.txt` expected every run of `far-side.toml` to miss the guard on acknowledgements, 50 ms at p99. That needed a computer that is slow enough.
+With 400 players and no late tick it was 83 ms, and [an earlier run](bug-86-bad-lines.md) had 55. Only two seconds are slow because of the bug, so quicker answers elsewhere would have failed `./test`.
+
+What must show is now p99.9, against the same 50 ms. It was 1.2 s in that run and in three earlier ones, whatever their load. The guard itself is listed as one that may fail.

@@ -1,16 +1,19 @@
 //! P6, from the players' side: each has the body that they asked for, one at a time, and it moves by their will.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use quayside_cluster::Address;
+use quayside_cluster::timeouts::{LAPSE_AFTER, REPORT_HEARD_EVERY};
 use quayside_wire::{INPUT_WINDOW, PlayerId, TICK, Time};
 use quayside_world::{BodyId, Tick};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Evidence;
 use super::faults::{Troubles, struck};
+use super::waits::Waits;
 use super::waivers::{Spans, Subject, failures, felt_for, waived};
 use super::walk::{Frame, Walk};
 use crate::manifest::Strike;
@@ -23,32 +26,48 @@ const INTENT_ENDS_WITHIN: Duration = Duration::from_secs(2);
 const IN_FLIGHT: Duration = INPUT_WINDOW.saturating_add(TICK);
 /// From a gate's hearing of a join, or a leave, to its tick.
 const DOOR_TAKES: Duration = Duration::from_secs(2);
+/// Word of a player who has no silence may be held up for this long, and still be in time to keep their intent.
+const REPORTS_MAY_WAIT: Duration =
+    LAPSE_AFTER.saturating_sub(Silence::LEAST).saturating_sub(REPORT_HEARD_EVERY);
 
 /// Follows the replay for intents that outlast their players, and for those that the venue ended.
 pub struct IntentWatch {
-    /// When each silent player's intent has to have ended, latest first.
-    deadlines: Vec<(Time, BodyId)>,
-    /// Those that had not.
-    outlasted: Vec<(Time, BodyId)>,
+    /// From when each silent player's intent has to have ended, for as long as no input can have followed. The latest is first.
+    deadlines: Vec<(Range<Time>, BodyId)>,
+    /// Those that have passed, and whose intents have yet to end, with their places in `outlasted`.
+    overdue: Vec<(Time, usize)>,
+    /// From each deadline that was missed, until the intent ended.
+    outlasted: Vec<(Range<Time>, BodyId)>,
     ended: Vec<(Time, BodyId)>,
 }
 
 impl IntentWatch {
     pub fn new(evidence: &Evidence) -> IntentWatch {
         let deadlines = evidence.record.lives.iter().flat_map(|life| {
-            let deadlines =
-                life.silences.iter().map(Silence::surely).map(|it| (it.start + INTENT_ENDS_WITHIN, it.end));
-            deadlines.filter(|&(at, until)| at + IN_FLIGHT < until).map(|(at, _)| (at, life.body))
+            let silences = life.silences.iter().map(Silence::surely);
+            silences.map(|it| (it.start + INTENT_ENDS_WITHIN..it.end - IN_FLIGHT, life.body))
         });
-        let mut deadlines = Vec::from_iter(deadlines.filter(|(at, _)| evidence.script().contains(at)));
-        deadlines.sort_unstable_by(|a, b| b.cmp(a));
-        IntentWatch { deadlines, outlasted: Vec::new(), ended: Vec::new() }
+        let is_due =
+            |(span, _): &(Range<Time>, _)| !span.is_empty() && evidence.script().contains(&span.start);
+        let mut deadlines = Vec::from_iter(deadlines.filter(is_due));
+        deadlines.sort_unstable_by_key(|(span, body)| Reverse((span.start, *body)));
+        IntentWatch { deadlines, overdue: Vec::new(), outlasted: Vec::new(), ended: Vec::new() }
     }
 
     pub fn observe(&mut self, frame: &Frame) {
-        while let Some((at, body)) = self.deadlines.pop_if(|(at, _)| *at < frame.starts + TICK) {
-            let tries_to_move = frame.after.body(body).is_some_and(|body| body.intent().pace > 0);
-            self.outlasted.extend(tries_to_move.then_some((at, body)));
+        let tries_to_move = |body| frame.after.body(body).is_some_and(|body| body.intent().pace > 0);
+        let ends = frame.starts + TICK;
+        self.overdue.retain(|&(until, nth)| {
+            let (span, body) = &mut self.outlasted[nth];
+            let goes_on = ends <= until && tries_to_move(*body);
+            span.end = if goes_on { ends } else { span.end };
+            goes_on
+        });
+        while let Some((span, body)) = self.deadlines.pop_if(|(span, _)| span.start < ends) {
+            if tries_to_move(body) {
+                self.overdue.push((span.end, self.outlasted.len()));
+                self.outlasted.push((span.start..ends, body));
+            }
         }
         // No player's input has the number 0.
         let lapses = frame.entry.inputs.iter().filter(|input| input.number.0 == 0);
@@ -57,14 +76,14 @@ impl IntentWatch {
 }
 
 pub fn verdict(evidence: &Evidence, walk: &Walk, troubles: &Troubles) -> Violations {
-    let mut violations = Violations::default();
+    let (mut violations, waits) = (Violations::default(), Waits::new(evidence));
     stays(evidence, walk, &mut violations);
     one_at_a_time(evidence, walk, &mut violations);
     // Without the bots' record, every body would look like one that nobody asked for.
     if !evidence.record.parts.is_empty() {
-        unasked(evidence, walk, &mut violations);
+        unasked(evidence, walk, &waits, &mut violations);
     }
-    intents(evidence, walk, troubles, &mut violations);
+    intents(evidence, walk, troubles, &waits, &mut violations);
     violations
 }
 
@@ -125,7 +144,7 @@ fn one_at_a_time(evidence: &Evidence, walk: &Walk, violations: &mut Violations) 
 }
 
 /// A body of which no player heard must be that of one who asked, and stopped listening before the answer.
-fn unasked(evidence: &Evidence, walk: &Walk, violations: &mut Violations) {
+fn unasked(evidence: &Evidence, walk: &Walk, waits: &Waits, violations: &mut Violations) {
     let known = FxHashSet::from_iter(evidence.record.lives.iter().map(|life| life.body));
     let strays = walk.ownership.stays.iter().filter(|(body, _)| !known.contains(body));
     let mut strays = Vec::from_iter(strays.map(|(&body, &(joined, _))| (joined, body)));
@@ -134,8 +153,14 @@ fn unasked(evidence: &Evidence, walk: &Walk, violations: &mut Violations) {
     abandoned.sort_by_key(|join| join.end);
     for (joined, body) in strays {
         let at = walk.calendar.start_of(joined);
-        match abandoned.iter().position(|join| join.start < at + IN_FLIGHT && at < join.end + DOOR_TAKES) {
-            Some(nth) => drop(abandoned.remove(nth)),
+        let asked_within = |takes: &dyn Fn(Time) -> Duration| {
+            abandoned.iter().position(|join| join.start < at + IN_FLIGHT && at < join.end + takes(join.end))
+        };
+        let held_up = |from| DOOR_TAKES + waits.on_the_way_to_the_log(&(from..at));
+        match asked_within(&|_| DOOR_TAKES).or_else(|| asked_within(&held_up)) {
+            Some(nth) => violations.note(4, (at >= abandoned.remove(nth).end + DOOR_TAKES).into(), || {
+                format!("body {body} joined in tick {joined}, over 2 s after its player had given up")
+            }),
             None => violations.note(6, 1, || {
                 format!(
                     "body {body} joined in tick {joined} ({:.1} s), and nobody had asked for it",
@@ -219,23 +244,32 @@ fn ended_while_heard(evidence: &Evidence, walk: &Walk, troubles: &Troubles) -> V
 /// When an intent outlasted its 2 s, or was ended while its player was heard, however slow the venue was then.
 pub fn mistimed_intents(evidence: &Evidence, walk: &Walk, troubles: &Troubles) -> Vec<Time> {
     let ended = ended_while_heard(evidence, walk, troubles);
-    walk.intents.outlasted.iter().chain(&ended).map(|&(at, _)| at).collect()
+    let outlasted = walk.intents.outlasted.iter().map(|(span, _)| span.start);
+    outlasted.chain(ended.iter().map(|&(at, _)| at)).collect()
 }
 
-/// Where the venue was slow or recovering, that is a missed deadline and no wrong answer. A guard counts those.
-fn intents(evidence: &Evidence, walk: &Walk, troubles: &Troubles, violations: &mut Violations) {
+/// Where the venue was slow or recovering, that is a missed deadline and no wrong answer. A guard counts those. If no tick
+/// shows it, but the parts have recorded waits that account for the whole error, it breaks P4 in place of P6.
+fn intents(
+    evidence: &Evidence,
+    walk: &Walk,
+    troubles: &Troubles,
+    waits: &Waits,
+    violations: &mut Violations,
+) {
     let slow = Spans::from_iter(troubles.slow_spells());
     let recovering = waived(evidence, troubles, Subject::AcceptingInputs);
-    for &(at, body) in walk
-        .intents
-        .outlasted
-        .iter()
-        .filter(|(at, _)| !recovering.touch(&before(*at)) && !slow.touch(&before(*at)))
-    {
-        violations.note(6, 1, || {
+    for &(Range { start: at, end }, body) in &walk.intents.outlasted {
+        // The tick of its deadline is open until then.
+        let held_up = waits.on_the_way_to_the_log(&(at - INTENT_ENDS_WITHIN..at + IN_FLIGHT));
+        let promise = if end.since(at) <= held_up { 4 } else { 6 };
+        violations.note(promise, (!recovering.touch(&before(at)) && !slow.touch(&before(at))).into(), || {
             format!(
-                "body {body} still tried to move at {:.1} s, 2 s after its player's last packet",
-                evidence.seconds(at)
+                "body {body} still tried to move at {:.1} s, 2 s after its player's last packet, and for {} ms more; \
+                 gates and replicas were held up for {} ms",
+                evidence.seconds(at),
+                end.since(at).as_millis(),
+                held_up.as_millis()
             )
         });
     }
@@ -244,14 +278,17 @@ fn intents(evidence: &Evidence, walk: &Walk, troubles: &Troubles, violations: &m
     let stalls = Spans::from_iter(stalls.chain(super::fed::stalls(evidence)));
     for (at, body) in ended_while_heard(evidence, walk, troubles) {
         // Nothing else tells of a gate that stood still after the script, or of a feeder that did. That is lateness, and no wrong answer.
-        let promise = if stalls.touch(&before(at)) { 4 } else { 6 };
+        let held_up = waits.on_the_way_to_the_log(&(at - Silence::LEAST..at + IN_FLIGHT));
+        let promise = if stalls.touch(&before(at)) || held_up > REPORTS_MAY_WAIT { 4 } else { 6 };
         violations.note(
             promise,
             (!slow.touch(&before(at)) && !gate_troubles.touch(&before(at))).into(),
             || {
                 format!(
-                    "the intent of body {body} was ended at {:.1} s, while its player was heard",
-                    evidence.seconds(at)
+                    "the intent of body {body} was ended at {:.1} s, while its player was heard; gates and replicas were \
+                     held up for {} ms",
+                    evidence.seconds(at),
+                    held_up.as_millis()
                 )
             },
         );

@@ -11,11 +11,13 @@ use quayside_wire::Time;
 use super::faults::{self, Troubles};
 use super::finality::{self, Passage};
 use super::waits::Waits;
+use super::waivers::Spans;
 use super::walk::{self, Walk};
 use super::{
     Evidence, bans, bodies, cost, doors, exercised, guards, millis, overlap, overload, players, queue,
     rollback, share,
 };
+use crate::manifest::Manifest;
 use crate::record::{BreachKind, Exact, Outcome};
 use crate::report::{Cluster, LateTick, Report, Run, Series, SlowTick, Spread, Stage, Verdict, Violations};
 
@@ -111,15 +113,9 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
 
 /// The promises that no fault excuses.
 fn safety(evidence: &Evidence, walk: &Walk, passages: &[Passage], troubles: &Troubles) -> Violations {
-    let is_witnessed = |passage: &&Passage| {
-        let life = passage.due..passage.ends + UNWRITTEN;
-        let kills = faults::struck(evidence)
-            .filter(|(strike, _)| strike.fault.harm.ends_the_process())
-            .map(|(_, span)| span.start)
-            .chain(evidence.manifest.stops.iter().flat_map(|it| [it.span.start, it.span.end]))
-            .chain(evidence.manifest.deaths.iter().map(|it| it.at));
-        passage.is_final() && !{ kills }.any(|at| life.contains(&at))
-    };
+    let unwritten = unwritten(evidence);
+    let is_witnessed =
+        |passage: &&Passage| passage.is_final() && !unwritten.touch(&(passage.due..passage.ends));
     let mut violations = finality::digest_verdict(evidence, walk, passages);
     violations.join(walk.ownership.verdict(evidence, passages.iter().filter(is_witnessed).map(|it| it.tick)));
     // Without the bots' record, every input in the log would look like an intruder's.
@@ -133,6 +129,26 @@ fn safety(evidence: &Evidence, walk: &Walk, passages: &[Passage], troubles: &Tro
     violations.join(bans::verdict(walk));
     violations.join(overload::verdict(evidence, walk, troubles));
     violations
+}
+
+/// When a sim node may have stepped a tick, and its record not show it.
+fn unwritten(evidence: &Evidence) -> Spans {
+    let Manifest { stops, deaths, .. } = &evidence.manifest;
+    let kills = faults::struck(evidence).filter(|(strike, _)| strike.fault.harm.ends_the_process());
+    let kills =
+        kills.flat_map(|(strike, span)| strike.victims.iter().map(move |&part| (Some(part), span.start)));
+    let stops = stops.iter().flat_map(|it| [(None, it.span.start), (None, it.span.end)]);
+    let ends = kills.chain(stops).chain(deaths.iter().map(|it| (Some(it.part), it.at)));
+    let is_a_node = |part: &Address| matches!(part, Address::Sim(_));
+    let before_an_end = ends.map(|(part, end): (Option<Address>, Time)| {
+        // On a slow disk it takes more of them, and its record shows how many.
+        let events = part.filter(is_a_node).and_then(|node| evidence.events.get(&node)).into_iter().flatten();
+        let written = events.map(|it| it.at).filter(|&at| at < end).max();
+        written.unwrap_or(end).min(end - UNWRITTEN)..end + Duration::from_micros(1)
+    });
+    // Such a run is void, and its record does not say where the events are missing.
+    let holes = evidence.holes.keys().any(is_a_node).then_some(Time::default()..Time::NEVER);
+    before_an_end.chain(holes).collect()
 }
 
 /// A wrong answer fails a run even if it is void. Slowness does not, as the rehearsal may be to blame.

@@ -1,11 +1,14 @@
 //! Who was short of time when a tick was late, or a guard was missed: a server's machine, the bots', both or neither.
 //!
-//! It excuses nothing. It tells where to look: at the machines, at the rehearsal, or else at the venue's own work.
+//! It excuses nothing. It tells where to look: at the machines, at the rehearsal, or else at the venue's own work. And it tells a
+//! deadline of P6 that was missed for want of time from a wrong answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use quayside_cluster::protocol::address::Group;
+use quayside_cluster::timeouts::REPORT_HEARD_EVERY;
 use quayside_cluster::{Address, Event};
 use quayside_wire::{INPUT_WINDOW, TICK, Time};
 
@@ -24,17 +27,21 @@ pub struct Waits<'a> {
     threads: BTreeMap<(Address, &'a str), Vec<Range<Time>>>,
     /// The sim nodes that stepped anything. No tick waits for a spare.
     steppers: BTreeSet<Address>,
+    /// When a replica of a shard took the lead.
+    elections: Vec<Time>,
 }
 
 impl<'a> Waits<'a> {
     pub fn new(evidence: &'a Evidence) -> Waits<'a> {
-        let mut waits = Waits { evidence, threads: BTreeMap::new(), steppers: BTreeSet::new() };
+        let mut waits =
+            Waits { evidence, threads: BTreeMap::new(), steppers: BTreeSet::new(), elections: Vec::new() };
         for (part, at, event) in evidence.all_events() {
             match event {
                 Event::KeptWaiting { thread, ago, lost } => {
                     waits.threads.entry((part, thread)).or_default().push(at - *ago - *lost..at - *ago)
                 }
                 Event::Stepped { .. } => _ = waits.steppers.insert(part),
+                Event::Leads(true) if is_of_a_shard(part) => waits.elections.push(at),
                 _ => {}
             }
         }
@@ -77,6 +84,20 @@ impl<'a> Waits<'a> {
         side(self.worst(&spans, |part| self.has_work(part)), bots_wait_ms(&bots))
     }
 
+    /// For how long in `span`, by the parts' own records, what a player had said or left unsaid can have been kept from the log:
+    /// what the worst thread of a gate lost, and the worst of a replica, and the report that each new leader of a shard waits for.
+    pub fn on_the_way_to_the_log(&self, span: &Range<Time>) -> Duration {
+        let lost = |counts: fn(Address) -> bool| {
+            let worst =
+                self.losses(std::slice::from_ref(span), counts).map(|it| it.share).fold(0.0, f64::max);
+            span.end.since(span.start).mul_f64(worst)
+        };
+        let elections = self.elections.iter().filter(|at| span.contains(at)).count() as u32;
+        lost(|part| matches!(part, Address::Gate(_)))
+            + lost(|part| matches!(part, Address::Log(..)))
+            + REPORT_HEARD_EVERY * elections
+    }
+
     fn has_work(&self, part: Address) -> bool {
         match part {
             Address::Sim(_) => self.steppers.contains(&part),
@@ -87,7 +108,18 @@ impl<'a> Waits<'a> {
 
     /// Of the threads that had a long wait in these spans, or else of all, the one that lost the most.
     fn worst(&self, spans: &[Range<Time>], counts: impl Fn(Address) -> bool) -> Option<KeptWaiting> {
-        let of_thread = |(&(part, thread), waits): (&(Address, &str), &Vec<Range<Time>>)| {
+        let is_short = |it: &KeptWaiting| it.longest_ms >= SHORT_FROM_MS;
+        self.losses(spans, counts)
+            .max_by(|a, b| is_short(a).cmp(&is_short(b)).then(a.share.total_cmp(&b.share)))
+    }
+
+    /// Of each thread that waited in these spans.
+    fn losses(
+        &self,
+        spans: &[Range<Time>],
+        counts: impl Fn(Address) -> bool,
+    ) -> impl Iterator<Item = KeptWaiting> {
+        let of_thread = move |(&(part, thread), waits): (&(Address, &str), &Vec<Range<Time>>)| {
             let inside = spans.iter().flat_map(|span| {
                 let from = &waits[waits.partition_point(|wait| wait.end <= span.start)..];
                 let waits = from.iter().take_while(|wait| wait.start < span.end);
@@ -102,10 +134,12 @@ impl<'a> Waits<'a> {
                 thread: thread.to_owned(),
             })
         };
-        let waiters = self.threads.iter().filter(|((part, _), _)| counts(*part)).filter_map(of_thread);
-        let is_short = |it: &KeptWaiting| it.longest_ms >= SHORT_FROM_MS;
-        waiters.max_by(|a, b| is_short(a).cmp(&is_short(b)).then(a.share.total_cmp(&b.share)))
+        self.threads.iter().filter(move |((part, _), _)| counts(*part)).filter_map(of_thread)
     }
+}
+
+fn is_of_a_shard(part: Address) -> bool {
+    matches!(part, Address::Log(Group::Shard(_), _))
 }
 
 /// To read a packet, or to take a turn.

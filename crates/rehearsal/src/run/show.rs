@@ -200,12 +200,16 @@ impl<'a> RunningShow<'a> {
         let wanted = self.stage.last_final() + 2 * CHECKPOINT_EVERY;
         let history = History::of(&self.stage.launcher.config)?;
         self.end_idleness();
-        let deadline = Instant::now() + ARCHIVED_WITHIN;
+        let (mut reached, mut deadline) = (Tick::OPENING, Instant::now() + ARCHIVED_WITHIN);
         loop {
             let ours = history.segments()?.last().map_or(Tick::OPENING, |&(last, _)| last);
             let archived = self.stage.peers.as_ref().map_or(ours, |peers| peers.archived(ours));
             if archived >= wanted && self.stage.meet(Phase::Archived) {
                 return Ok(());
+            }
+            // The check takes what the archive lacks for lost, so one that is only slow is waited for.
+            if reached < archived.min(wanted) {
+                (reached, deadline) = (archived, Instant::now() + ARCHIVED_WITHIN);
             }
             if Instant::now() > deadline {
                 self.observer.news(format!("the archive did not reach tick {wanted}"));

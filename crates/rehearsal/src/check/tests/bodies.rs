@@ -1,10 +1,12 @@
 //! P6, from the players' side.
 
+use quayside_cluster::Event;
 use quayside_wire::Time;
 use quayside_world::{BodyId, Input, InputNumber, Intent, Tick};
 
 use super::AT;
-use super::show::{Show, time};
+use super::show::{GATES, SIMS, Show, replica, time};
+use super::waits::keep_waiting;
 use crate::record::{Conversation, Silence};
 
 fn silence(from: Time, until_s: f64, by_own_line: bool) -> Vec<Silence> {
@@ -67,6 +69,69 @@ fn an_intent_that_outlasts_its_player_by_2_s_is_caught() {
     }
 }
 
+/// The breaches of P4 and of P6, if an intent that has to end at 5 s does so later.
+fn outlasts(stops_at_s: f64, trouble: impl Fn(&mut Show)) -> [u64; 2] {
+    let mut show = Show::with_log(|log| {
+        let inputs = log[(stops_at_s * 30.0) as usize..].iter_mut().flat_map(|entry| &mut entry.inputs);
+        inputs.filter(|input| input.body == BodyId(7)).for_each(|input| input.intent.pace = 0);
+    });
+    show.evidence.record.lives[7].silences = silence(time(3.0), 9.0, true);
+    trouble(&mut show);
+    let violations = show.check().violations;
+    [violations.count(4), violations.count(6)]
+}
+
+#[test]
+fn an_intent_that_ends_late_is_lateness_only_by_as_much_as_gates_and_replicas_were_held_up() {
+    let stalls = |show: &mut Show| {
+        keep_waiting(show, GATES[0], 3.2, 3.45);
+        keep_waiting(show, replica(0), 4.0, 4.25);
+    };
+    assert_eq!([5.3, 5.6, 9.5].map(|stops_at_s| outlasts(stops_at_s, stalls)), [[1, 0], [0, 1], [0, 1]]);
+    let election = |show: &mut Show| show.note(replica(0), 4.9, Event::Leads(true));
+    assert_eq!([5.1, 5.3].map(|stops_at_s| outlasts(stops_at_s, election)), [[1, 0], [0, 1]]);
+    for (part, from_s) in [(SIMS[0], 4.0), (GATES[0], 2.0)] {
+        assert_eq!(outlasts(5.3, |show| keep_waiting(show, part, from_s, from_s + 0.9)), [0, 1], "{part}");
+    }
+}
+
+#[test]
+fn an_intent_that_ends_early_is_lateness_only_if_reports_of_its_player_can_have_been_held_up() {
+    let lapse = Input { body: BodyId(7), number: InputNumber(0), intent: Intent::default() };
+    for (held_up_s, breaches) in [(0.25, [0, 1]), (0.35, [1, 0])] {
+        let mut show = Show::with_log(|log| log[AT + 1].inputs.push(lapse));
+        keep_waiting(&mut show, GATES[0], 4.5, 4.5 + held_up_s);
+        let violations = show.check().violations;
+        assert_eq!([violations.count(4), violations.count(6)], breaches);
+    }
+}
+
+#[test]
+fn a_body_that_comes_long_after_its_player_gave_up_is_lateness_only_if_the_join_was_held_up() {
+    for (held_up_s, breaches) in [(1.0, [0, 1]), (2.0, [1, 0])] {
+        let mut show = Show::flawless();
+        show.evidence.record.abandoned_joins.push(time(1.0)..time(1.5));
+        keep_waiting(&mut show, GATES[0], 1.5, 1.5 + held_up_s);
+        let violations = show.check_with_stays(&[(70, 150, None)]).violations;
+        assert_eq!([violations.count(4), violations.count(6)], breaches);
+    }
+}
+
+#[test]
+fn a_step_that_a_nodes_record_has_lost_is_not_taken_for_one_that_was_never_made() {
+    let mut show = Show::flawless();
+    show.events(SIMS[1]).remove(AT);
+    show.evidence.holes.insert(SIMS[1], 1);
+    assert_eq!(show.check().verdict, crate::report::Verdict::Void);
+
+    for (killed, breaches) in [(SIMS[1], false), (SIMS[0], true)] {
+        let mut show = Show::flawless();
+        show.events(SIMS[1]).retain(|it| !(time(4.0)..time(5.0)).contains(&it.at));
+        show.strike(crate::scenario::Harm::Kill, &[killed], 5.0, 5.1);
+        assert_eq!(show.check().violations.count(6) > 0, breaches, "{killed}");
+    }
+}
+
 #[test]
 fn those_2_s_run_from_when_the_last_packet_can_have_left() {
     for (left_at_s, breaches) in [(4.2, 0), (3.8, 1)] {
@@ -119,8 +184,8 @@ fn a_slow_spell_waives_nothing_about_an_intent_and_a_fault_only_its_2_s() {
         let mut show = Show::flawless();
         show.evidence.record.lives[7].silences = silence(time(3.0), 9.0, true);
         match fault_at_s {
-            Some(at_s) => show.strike(crate::scenario::Harm::Kill, &[super::show::replica(0)], at_s, 8.0),
-            None => show.hold_up(&super::show::GATES, 4.0, 4.3),
+            Some(at_s) => show.strike(crate::scenario::Harm::Kill, &[replica(0)], at_s, 8.0),
+            None => show.hold_up(&GATES, 4.0, 4.3),
         }
         assert_eq!(super::waivers::misses(&show, "intents that ended"), is_missed, "{fault_at_s:?}");
     }
@@ -137,7 +202,7 @@ fn ends_too_soon(gate: u16, until_s: f64, trouble: impl Fn(&mut Show)) -> bool {
 
 #[test]
 fn a_gates_fault_excuses_no_intent_whose_player_another_gate_heard() {
-    let kill = |show: &mut Show| show.strike(crate::scenario::Harm::Kill, &[super::show::GATES[1]], 1.0, 8.0);
+    let kill = |show: &mut Show| show.strike(crate::scenario::Harm::Kill, &[GATES[1]], 1.0, 8.0);
     assert!(ends_too_soon(0, 9.0, kill));
     assert!(!ends_too_soon(0, 3.0, kill));
     assert!(!ends_too_soon(1, 9.0, kill));

@@ -10,7 +10,7 @@ use crate::record::Samples;
 use crate::report::{Side, Verdict};
 
 /// It tells of that a little later, as a thread other than the first does.
-fn keep_waiting(show: &mut Show, part: Address, from_s: f64, until_s: f64) {
+pub fn keep_waiting(show: &mut Show, part: Address, from_s: f64, until_s: f64) {
     let (ago, lost) = (Duration::from_millis(200), Duration::from_secs_f64(until_s - from_s));
     show.note(part, until_s + 0.2, Event::KeptWaiting { thread: "frontend-1".into(), ago, lost });
 }

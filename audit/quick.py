@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import functools
 import json
 import os
 import shlex
@@ -89,7 +90,12 @@ def rehearse(entry, program, out):
         why = "\n".join(reason for reason in report["reasons"] if reason.split()[0] in broken)
         heading = f"FAILED {entry.story}: it broke {', '.join(broken)}"
         return False, f"{heading}\n{why}\n\n{said[-3000:]}\n\n{heading}\n{why}"
-    guard = next((it for it in report["guards"] if it["name"] == entry.check and it["figure"] is not None), None)
+    if " > " in entry.check:
+        path, most = entry.check.split(" > ")
+        figure = functools.reduce(dict.get, path.split("."), report)
+        guard = figure and {"figure": figure, "unit": "", "verdict": "fail" if figure > float(most) else "pass", "excused": False}
+    else:
+        guard = next((it for it in report["guards"] if it["name"] == entry.check and it["figure"] is not None), None)
     if not guard and report["verdict"] == "void":
         return True, f"SKIPPED: the run of {entry.story} was void, and did not measure '{entry.check}'"
     if not guard:

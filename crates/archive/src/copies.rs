@@ -2,8 +2,10 @@
 //!
 //! Each archive tells the others which files it has, and fetches those that it lacks, newest first. That one rule spreads
 //! a new segment, fills an empty disk and replaces a file that has rotted.
+//!
+//! A copy whose disk is short of room takes only what the log cannot be rid of without it, as a replica may be on that disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +31,8 @@ const MOST_FILES: usize = 64;
 /// A copy is said to lack only files that are this old. Younger ones are on their way.
 const OVERDUE_TICKS: u64 = 10 * TICKS_PER_SECOND;
 
+const SHORT_OF_ROOM: &str = "it leaves the rest of its disk to the live log; add room or prune it, and see `[history]` in docs/archive.md";
+
 /// Work on this archive's copy.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Tend {
@@ -51,6 +55,8 @@ pub struct Tended {
     pub catalogue: Arc<Catalogue>,
     /// Why it takes no files.
     pub trouble: Option<String>,
+    /// Its disk is down to the room that history leaves to the live log.
+    pub is_short: bool,
     pub hole: Option<String>,
     /// What an operator must know of its branches.
     pub fork: Option<String>,
@@ -76,7 +82,9 @@ pub(crate) struct Copies {
     own: Option<Tended>,
     /// Each with the time at which it came.
     offers: BTreeMap<Address, (Arc<Catalogue>, Time)>,
-    /// Worked out from those two when either changes.
+    /// Those whose last offer said that they have room.
+    roomy: BTreeSet<Address>,
+    /// Worked out from those when either changes.
     lacking: Catalogue,
     /// Each archive's last offer of any files, however old.
     last_offers: BTreeMap<Address, Arc<Catalogue>>,
@@ -120,6 +128,7 @@ impl Copies {
             id,
             own: None,
             offers: BTreeMap::new(),
+            roomy: BTreeSet::new(),
             lacking: Catalogue::default(),
             last_offers: BTreeMap::new(),
             places: BTreeMap::new(),
@@ -151,6 +160,16 @@ impl Copies {
         2 * holders.count() > self.layout.archives.into()
     }
 
+    /// Whether this copy is short of room, and most of the archives can take new history without it.
+    pub fn stands_aside(&self) -> bool {
+        let others = self.offers.keys().filter(|peer| self.roomy.contains(peer));
+        self.is_short() && 2 * others.count() > self.layout.archives.into()
+    }
+
+    fn is_short(&self) -> bool {
+        self.own.as_ref().is_some_and(|it| it.is_short)
+    }
+
     /// Whether another copy has files that this one should have by now.
     pub fn is_behind(&self) -> bool {
         matches!(self.told[0], Event::CopyLacks { files: 1.., .. })
@@ -168,6 +187,7 @@ impl Copies {
                     self.last_offers.insert(from, offer.catalogue.clone());
                 }
                 self.places.extend(offer.place.map(|place| (from, place)));
+                _ = if offer.has_room { self.roomy.insert(from) } else { self.roomy.remove(&from) };
                 self.offers.insert(from, (offer.catalogue, now));
                 self.compare();
             }
@@ -198,7 +218,9 @@ impl Copies {
             self.fetch_at = now;
         }
         for peer in self.layout.archives().filter(|&peer| peer != Address::Archive(self.id)) {
-            out.send(peer, OfferHistory { catalogue: tended.catalogue.clone(), place: tended.place.clone() });
+            let (catalogue, place) = (tended.catalogue.clone(), tended.place.clone());
+            let has_room = tended.trouble.is_none() && !tended.is_short;
+            out.send(peer, OfferHistory { catalogue, place, has_room });
         }
         self.own = Some(tended);
         self.compare();
@@ -215,7 +237,8 @@ impl Copies {
         }
         let overdue = self.lacking.count_through(cluster_state.kept.tick - OVERDUE_TICKS);
         self.report(overdue, cluster_state.head, out);
-        self.next_wake = self.tend(now, cluster_state, overdue == 0, out).min(self.fetch(now, out));
+        let next_tending = self.tend(now, cluster_state, overdue == 0, out);
+        self.next_wake = next_tending.min(self.fetch(now, cluster_state.archived, out));
     }
 
     pub fn next_wake(&self) -> Time {
@@ -247,7 +270,8 @@ impl Copies {
     /// A gap is called a hole only if no other copy can fill it.
     fn report(&mut self, overdue: u64, head: Head, out: &mut Outbox<Job>) {
         let Some(Tended { trouble, hole, fork, unbroken, .. }) = &self.own else { return };
-        let lacks = Event::CopyLacks { files: overdue, why: trouble.clone().filter(|_| overdue > 0) };
+        let why = trouble.as_deref().or(self.is_short().then_some(SHORT_OF_ROOM));
+        let lacks = Event::CopyLacks { files: overdue, why: why.filter(|_| overdue > 0).map(String::from) };
         let hole = Event::StoreHasHole(hole.clone().filter(|_| overdue == 0));
         let is_current = overdue == 0 && unbroken.is_some_and(|it| it.through >= head.stored());
         let covers = Event::CopyCovers(if is_current { self.no_help.clone() } else { Vec::new() });
@@ -287,11 +311,12 @@ impl Copies {
     }
 
     /// Takes turns among the archives that have something to give.
-    fn fetch(&mut self, now: Time, out: &mut Outbox<Job>) -> Time {
+    fn fetch(&mut self, now: Time, archived: Tick, out: &mut Outbox<Job>) -> Time {
         let is_storing =
             !self.received.0.is_empty() || matches!(self.worker, Worker::Tending { stores: true, .. });
-        let lacks_any = self.lacking.count_through(Tick(u64::MAX)) > 0;
-        if is_storing || !lacks_any {
+        let after = self.is_short().then_some(archived);
+        let wants_any = self.lacking.newest(1).iter().any(|file| Some(file.tick) > after);
+        if is_storing || !wants_any || self.stands_aside() {
             return Time::NEVER;
         }
         // A cut cannot be undone, and an archive that has yet to be heard may have what came before it.
@@ -302,7 +327,10 @@ impl Copies {
             return waits_until;
         }
         if now >= self.fetch_at {
-            let its_share = |its| self.lacking.clone().among(its).newest(MOST_FILES);
+            let its_share = |its| {
+                let files = self.lacking.clone().among(its).newest(MOST_FILES).into_iter();
+                Vec::from_iter(files.filter(|file| Some(file.tick) > after))
+            };
             let givers = self.offers.iter().map(|(&peer, (its, _))| (peer, its_share(its)));
             let givers = givers.filter(|(_, files)| !files.is_empty());
             if let Some((peer, files)) = givers.min_by_key(|&(peer, _)| (Some(peer) <= self.asked, peer)) {

@@ -51,6 +51,8 @@ pub(super) struct HistoryWriter {
     kept: Tick,
     /// Why the store was last refused, if it was.
     refusal: Option<String>,
+    /// Its copy is short of room, so it writes only when no other archive does, and then only once.
+    stands_aside: bool,
     is_away: bool,
     hole: Option<String>,
     fork: Option<String>,
@@ -84,6 +86,7 @@ impl HistoryWriter {
             unlogged: Vec::new(),
             kept: Tick::OPENING,
             refusal: None,
+            stands_aside: false,
             is_away: false,
             hole: None,
             fork: None,
@@ -122,7 +125,7 @@ impl HistoryWriter {
                 let is_overtaken = last <= self.shipped.0;
                 self.reach(last, head, (hole, fork), out);
                 self.propose_at = now;
-                self.state = match is_overtaken {
+                self.state = match is_overtaken || self.stands_aside {
                     true => WriterState::Standby,
                     // All who go on aim for the same tick, or each would pass the others in turn.
                     false => self.gather(MOST_SEGMENTS - last.0 / SEGMENT_TICKS % MOST_SEGMENTS),
@@ -141,6 +144,7 @@ impl HistoryWriter {
     ) {
         self.next_wake = Time::NEVER;
         self.kept = cluster_state.kept.tick;
+        self.stands_aside = copies.is_some_and(Copies::stands_aside);
         self.reach(cluster_state.archived, cluster_state.head, (None, None), out);
         self.update_state(now, cluster_state.archived);
         if let WriterState::Gathering(gathering) = &mut self.state {
@@ -236,7 +240,8 @@ impl HistoryWriter {
         let first_look = self.archived.is_none();
         // A writer that keeps pace with the show is left alone, as a second would share its link.
         let under_way = if first_look { 1 } else { self.segments_due() };
-        let patience = TICK * (SEGMENT_TICKS * (under_way + 1 + u64::from(self.id.0))) as u32;
+        let rank = if self.stands_aside { self.layout.archives } else { self.id.0 };
+        let patience = TICK * (SEGMENT_TICKS * (under_way + 1 + u64::from(rank))) as u32;
         let stalled_at =
             self.archived.filter(|&(known, _)| known == archived).map_or(now + patience, |(_, at)| at);
         self.archived = Some((archived, stalled_at));

@@ -31,6 +31,7 @@ struct Machine {
     archive: Option<Archive>,
     disk: BTreeMap<Tick, FullCheckpoint>,
     full: bool,
+    is_short: bool,
     upload: Option<Arc<Upload>>,
     /// How much of it has yet to cross the link, in milliseconds of the show.
     unsent: f64,
@@ -285,6 +286,7 @@ impl Rig {
                 let missing = segments(Tick(1).through(through)).filter(|&it| !copy.has(it)).last();
                 let unbroken = Some(Unbroken { after: missing.map_or(Tick::OPENING, |it| it.tick), through });
                 Done::Tending(Some(Tended {
+                    is_short: machine.is_short,
                     fork: None,
                     catalogue: copy.clone().into(),
                     trouble,
@@ -651,6 +653,46 @@ fn the_log_keeps_what_only_one_disk_has_taken_and_the_others_say_that_they_are_b
     rig.run(30_000);
     rig.assert_every_copy_is_whole();
     assert_eq!(rig.machines.each_ref().map(|it| it.says_it_lacks), [0; 3]);
+}
+
+#[test]
+fn a_copy_that_is_short_of_room_takes_nothing_while_the_others_can_and_is_filled_later() {
+    for short in 0..3 {
+        let mut rig = Rig::with_a_copy_on_each_machine();
+        rig.run(10_000);
+        rig.machines[short].is_short = true;
+        rig.run(6_000);
+        let had = rig.machines[short].copy.clone();
+        rig.run(60_000);
+        rig.log_kept(2100);
+        rig.run(500);
+        rig.assert_history_is_whole_and_fresh();
+        assert!(rig.machines[short].copy == had && rig.machines[short].says_it_lacks > 0, "{short}");
+
+        rig.machines[short].is_short = false;
+        rig.run(20_000);
+        rig.assert_every_copy_is_whole();
+    }
+}
+
+/// Else the log would grow, and take far more of that room.
+#[test]
+fn a_copy_that_is_short_of_room_takes_what_the_log_waits_for_and_nothing_older() {
+    for (short, other_dies) in [0, 1, 2].into_iter().flat_map(|at| [(at, false), (at, true)]) {
+        let mut rig = Rig::with_a_copy_on_each_machine();
+        rig.machines[short].is_short = true;
+        rig.run(40_000);
+        let missed = segment(Tick(600));
+        assert_eq!(rig.holders(missed), 2);
+        match other_dies {
+            true => rig.machines[(short + 1) % 3].archive = None,
+            false => rig.machines.iter_mut().for_each(|it| it.is_short = true),
+        }
+        rig.run(60_000);
+        rig.assert_history_is_whole_and_fresh();
+        assert!(segments(Tick(1).through(rig.cluster_state.archived)).all(|it| rig.holders(it) >= 2));
+        assert_eq!(rig.holders(missed), 2);
+    }
 }
 
 #[test]

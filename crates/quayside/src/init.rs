@@ -6,7 +6,7 @@ use anyhow::Context;
 use quayside_cluster::protocol::address::MachineId;
 use quayside_rehearsal::scenario::Scenario;
 use quayside_server::archive::StorePlace;
-use quayside_server::config::{DEFAULT_STORE, Ports, Size, Spare, address};
+use quayside_server::config::{Age, DEFAULT_STORE, Ports, Retention, Size, Spare, WhenFull, address};
 use quayside_server::files::Files;
 use quayside_server::launcher::Home;
 use quayside_server::{Config, Misuse, bundles, keys, misuse};
@@ -48,6 +48,12 @@ pub struct Options {
     /// Where the archives put history: a URL such as s3://bucket/prefix, or a folder that they all have at that path [default: a copy on each archive's machine]
     #[arg(long, value_name = "URL")]
     store: Option<String>,
+    /// Have the archives delete history that is older than this, such as 12h or 30d [default: keep it all]
+    #[arg(long, value_name = "AGE")]
+    keep_history: Option<Age>,
+    /// When a disk is full of history: `prune` deletes the oldest, and the show goes on. `wait` deletes nothing, and the show stops
+    #[arg(long, value_name = "wait|prune", default_value = "wait")]
+    when_full: WhenFull,
 }
 
 impl Options {
@@ -75,6 +81,20 @@ impl Options {
             println!("Each archive keeps a whole copy of the history, in NUMBER/history on its machine.");
         } else {
             println!("History goes to {}, which every archive's machine must reach.", config.store);
+        }
+        if let Some(age) = config.history.keep_for {
+            println!("History is deleted once it is {age} old.");
+        }
+        if matches!(StorePlace::of(&config)?, StorePlace::Folder(_)) {
+            println!(
+                "{}",
+                match config.history.when_full {
+                    WhenFull::Wait =>
+                        "If history fills its disks, the show stops until there is room. To have the oldest \
+                                   deleted instead, give --when-full prune.",
+                    WhenFull::Prune => "If history fills a disk, the oldest of it is deleted there.",
+                }
+            );
         }
         Ok(ExitCode::SUCCESS)
     }
@@ -125,6 +145,8 @@ impl Options {
         }
         config.supervise(&hosts, self.first_port);
         config.store = self.store.as_deref().map(shared_store).transpose()?.unwrap_or(config.store);
+        config.history = Retention { keep_for: self.keep_history, when_full: self.when_full };
+        config.validate().map_err(Misuse)?;
         if let Some(scenario) = scenario {
             (config.venue, config.capacity) = (scenario.venue, scenario.capacity);
         }

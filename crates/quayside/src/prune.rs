@@ -1,29 +1,28 @@
 use std::path::{Component, Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::Context;
 use quayside_cluster::protocol::address::Group;
 use quayside_rehearsal::replay;
 use quayside_server::archive::broadcast::Outlet;
-use quayside_server::archive::{History, StorePlace, Uptime};
+use quayside_server::archive::{History, StorePlace};
+use quayside_server::config::Age;
 use quayside_server::launcher::Home;
 use quayside_server::membership::Stamp;
-use quayside_server::recorder::wall_time;
 use quayside_server::{Config, Operator, generation, misuse};
 use quayside_world::Tick;
 
 /// Deletes old history for good. What is left still replays and restores. The cluster may be running.
 ///
-/// Nothing else ever deletes history. The record of operators' and stewards' calls goes with it, but bans stay.
+/// Nothing else deletes history, unless `[history]` in the cluster's file says so. The record of operators' and stewards' calls goes with it, but bans stay.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  quayside prune show --older-than 30d")]
 pub struct Options {
     /// The --data folder of `up`, or an object store: a folder or s3://bucket/prefix
     dir: PathBuf,
     /// Such as 90s, 20m, 12h or 30d
-    #[arg(long, value_name = "AGE", value_parser = age)]
-    older_than: Duration,
+    #[arg(long, value_name = "AGE")]
+    older_than: Age,
     // Gains the deletion of history that has aged across a reboot, or that e83258b wrote. Off, because a
     // clock that was behind would have young history deleted. Turn it on when `prune` says that it has kept
     // some for that reason, and you know that the stop was real. No gain was measured. See
@@ -37,14 +36,6 @@ pub struct Options {
     /// Also delete this broadcast's clips of the ticks that history no longer has: a folder or s3://bucket/prefix
     #[arg(long, value_name = "PLACE")]
     broadcast: Option<String>,
-}
-
-fn age(text: &str) -> Result<Duration, String> {
-    let read = |(unit, seconds)| {
-        text.strip_suffix(unit)?.parse::<u32>().ok().map(|count| seconds * u64::from(count))
-    };
-    let seconds = [('s', 1), ('m', 60), ('h', 3600), ('d', 86_400)].into_iter().find_map(read);
-    seconds.map(Duration::from_secs).ok_or_else(|| "write a whole number and then s, m, h or d".into())
 }
 
 fn broadcast_in(place: &str) -> anyhow::Result<Outlet> {
@@ -70,12 +61,8 @@ impl Options {
         let history = History::open(&place)?;
         history.check_has_no_rival().map_err(|error| misuse!("cannot prune {place}: {error}"))?;
         let outlet = self.broadcast.as_deref().map(broadcast_in).transpose()?;
-        let (kept, now) = (self.kept_by_its_cluster(), wall_time());
-        let leap = kept.map(|kept| generation::clocks_leapt_by(&history, kept, now)).transpose()?;
-        let before = history.cutoff(now, self.older_than + leap.unwrap_or_default())?;
-        let nameless = Uptime { boot: String::new(), up_for: Duration::ZERO, at: now };
-        let uptime = (!self.trust_clocks).then(|| Uptime::now().unwrap_or(nameless));
-        let pruned = generation::prune(&history, before, uptime.as_ref())?;
+        let kept = self.kept_by_its_cluster();
+        let pruned = generation::prune_older_than(&history, self.older_than.0, kept, self.trust_clocks)?;
         if pruned.is_in_doubt {
             println!(
                 "Some history is kept, though its dates are old enough. The cluster has been stopped since, and clocks \

@@ -147,7 +147,8 @@ impl Survey {
             parts.iter().filter_map(|(&part, it)| Some((part, it.status().filter(|it| it.ready)?.usage)));
         let answers = parts.iter().filter_map(|(&part, answer)| Some((part, answer.status()?))).collect();
         Survey {
-            warnings: [hardware::warnings(config, &answers), old_keys(config, &answers)].concat(),
+            warnings: [hardware::warnings(config, &answers), old_keys(config, &answers), pruning(&answers)]
+                .concat(),
             worst_loss: headroom::worst(losses::each(config), &usage.collect()),
             last_change: None,
             spares: BTreeMap::new(),
@@ -182,6 +183,17 @@ impl Survey {
         let queue = if self.queued > 0 { format!(", {} in the queue", self.queued) } else { String::new() };
         format!("{ready} of {} parts ready; {finality}{queue}", self.parts.len())
     }
+}
+
+/// What the archives have deleted for want of room, and what they should delete and cannot.
+fn pruning(parts: &BTreeMap<Address, &Status>) -> Vec<String> {
+    let tell = |(part, Status { pruning, .. }): (&Address, &&Status)| {
+        let deleted = pruning
+            .made_room_through
+            .map(|tick| format!("{part} has deleted the history up to tick {tick} to make room"));
+        [deleted, pruning.trouble.as_ref().map(|why| format!("{part} cannot prune the history: {why}"))]
+    };
+    parts.iter().flat_map(tell).flatten().collect()
 }
 
 /// Names the parts that have yet to hear that a key is shut out.

@@ -23,10 +23,15 @@ struct Machines {
 
 impl Machines {
     fn start() -> Machines {
+        Machines::start_with("")
+    }
+
+    /// More options for `init`, each after a space.
+    fn start_with(options: &str) -> Machines {
         let (top, network) = (tempfile::tempdir().unwrap(), fastrand::u16(..).to_le_bytes());
         let hosts = [1, 2, 3].map(|host| format!("127.{}.{}.{host}", network[0] | 1, network[1])).join(",");
         let sizes = "--nodes 3 --players 100 --gate-threads 2 --first-port 12400";
-        succeed(top.path(), &format!("init --hosts {hosts} {sizes} --out show"));
+        succeed(top.path(), &format!("init --hosts {hosts} {sizes} --out show{options}"));
         let config = Config::load(&top.path().join("show/cluster.toml")).unwrap();
         let mut machines = Machines { running: Default::default(), config, top };
         (0..3).for_each(|machine| machines.boot(machine));
@@ -251,4 +256,24 @@ fn a_copy_that_was_down_while_the_others_were_pruned_begins_where_they_do() {
             && String::from_utf8_lossy(&[replay.stdout, replay.stderr].concat()).contains("pruned")
     });
     wait_until("it is level", || ["hole", "is behind"].iter().all(|it| !machines.status().contains(it)));
+}
+
+#[test]
+fn every_copy_is_pruned_to_the_age_in_the_file_and_still_restores_what_was_called_before_it() {
+    let (_turn, mut machines) = (take_turn(), Machines::start_with(" --keep-history 1s"));
+    let folder = &machines.top.path().to_owned();
+    wait_until("a ban is confirmed", || {
+        quayside(folder, "operate --config show/cluster.toml ban 7").status.success()
+    });
+    let banned_by = Operator::new(machines.config.clone()).unwrap().cluster_state().unwrap().kept.tick + 120;
+    let copy = |machine| History::in_folder(&machines.disk(machine).join("history")).unwrap();
+    wait_until("no copy has the tick of the ban", || {
+        quayside(folder, "operate --config show/cluster.toml cue lights red");
+        (0..3).all(|it| copy(it).segments().unwrap().first().is_some_and(|first| first.0 > banned_by))
+    });
+    machines.running = Default::default();
+    succeed(folder, "replay disk-1");
+    succeed(folder, "restore --store disk-0 --store disk-1 --store disk-2 --data new");
+    let restored = History::in_folder(&folder.join("new/history")).unwrap();
+    assert_eq!(restored.last_stretch().unwrap().opening.unwrap().banned.len(), 1);
 }

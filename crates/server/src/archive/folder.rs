@@ -41,6 +41,10 @@ impl FolderStore {
         Ok(FolderStore { files, device, reader: LocalFileSystem::new_with_prefix(&root)?, root })
     }
 
+    pub(super) fn root(&self) -> &std::path::Path {
+        &self.root
+    }
+
     /// A mount that has gone leaves no folder, or an empty one on another device. That lacks no file, and must get none.
     fn check_is_there(&self) -> Result<()> {
         if self.root.metadata().is_ok_and(|it| it.dev() == self.device) {

@@ -2,12 +2,14 @@
 
 use quayside_archive::{Shipping, Tend, Tended, Upload};
 use quayside_cluster::protocol::catalogue::FileKind;
+use quayside_cluster::protocol::history::Head;
 use quayside_cluster::protocol::lineage::Lineage;
 use quayside_history::Line;
 use quayside_world::Tick;
 
 use super::doubles::Doubler;
 use super::own_copy::OwnCopy;
+use super::pruner::Pruner;
 use super::uptimes::UptimeNotes;
 use super::{History, HistoryError, Outbox, Reach, Uploader, Uptime};
 
@@ -25,6 +27,7 @@ pub(super) struct StoreKeeper {
     /// The line that that knows.
     listed: Option<Line>,
     doubler: Doubler,
+    pruner: Option<Pruner>,
 }
 
 impl StoreKeeper {
@@ -39,7 +42,12 @@ impl StoreKeeper {
             own_copy,
             listed: None,
             doubler: Doubler::default(),
+            pruner: None,
         }
+    }
+
+    pub fn with_pruner(self, pruner: Option<Pruner>) -> StoreKeeper {
+        StoreKeeper { pruner, ..self }
     }
 
     pub fn ship(&mut self, upload: &Upload) -> Shipping {
@@ -75,7 +83,10 @@ impl StoreKeeper {
         self.uploader.check_has_own_name(&upload.lineage)?;
         let history = self.open(self.uploader.may_begin(upload))?;
         self.uploader.deliver(&self.outbox, &history, &upload.lineage)?;
-        let head = self.uploader.ship(&history, upload)?;
+        let shipped = self.uploader.ship(&history, upload);
+        // Also after a failure, which may be for want of room.
+        self.nudge_pruner(&upload.lineage, upload.after);
+        let head = shipped?;
         if self.uploader.is_live() {
             self.note_uptime(&history, (upload.tick_logs[0].tick_events.tick, upload.last()));
         }
@@ -107,6 +118,7 @@ impl StoreKeeper {
         self.uploader.deliver(&self.outbox, &whole, &tend.lineage)?;
         let (history, claim, has_head) = self.uploader.open_copy(&whole, &tend.lineage, tend.head)?;
         self.follow_the_uploader();
+        self.nudge_pruner(&tend.lineage, tend.head);
         let ended = self.own_copy.end();
         let tended = self.own_copy.tend(&history, &claim, has_head, tend)?;
         if let Some(newest) = tend.received.0.iter().map(|(file, _)| file.tick).max().filter(|&it| it > ended)
@@ -123,6 +135,12 @@ impl StoreKeeper {
         }
         self.reached = Some(whole);
         Ok(Tended { fork: self.uploader.fork(), place, ..tended })
+    }
+
+    fn nudge_pruner(&self, ours: &Lineage, head: Head) {
+        if let Some(pruner) = self.pruner.as_ref().filter(|_| self.uploader.is_live()) {
+            pruner.nudge(ours, head);
+        }
     }
 
     /// What it knows of one line says nothing of another.

@@ -28,8 +28,10 @@ mod own_copy;
 mod owned;
 mod place;
 mod places;
+mod pruner;
 mod read;
 mod reserve;
+mod room;
 mod s3_guard;
 mod s3_setup;
 mod scrub;
@@ -85,6 +87,8 @@ pub(crate) use mark::MarkFile;
 pub use outbox::Outbox;
 use outbox_exchange::OutboxExchange;
 pub use place::StorePlace;
+use pruner::Pruner;
+pub use pruner::Pruning;
 pub use quayside_history::BranchId;
 pub use stored::{Cut, Damaged, Header, Kind, Opening, StoredFile, Unpacked, records};
 pub(crate) use threads::threads_for_stepping;
@@ -105,9 +109,13 @@ pub(crate) fn run(shell: Shell, id: ArchiveId) -> anyhow::Result<()> {
     );
     let new = if uploader.keeps_a_copy() { Archive::with_own_copy } else { Archive::new };
     let archive = new(config.layout, id, machine).having_served(shell.knows_of_a_world());
+    let monitor = shell.monitor.clone();
+    let pruner = (!config.history.keeps_all())
+        .then(|| Pruner::start(config.history, place.clone(), move |it| monitor.note_pruning(it)))
+        .transpose()?;
     let reach = move |may_create| if may_create { History::create(&place) } else { History::open(&place) };
-    let worker =
-        ArchiveWorker { disk: shell.monitor.disk_timer(), ..ArchiveWorker::open(&data, uploader, reach)? };
+    let worker = ArchiveWorker::with_pruner(&data, uploader, pruner, Arc::new(reach))?;
+    let worker = ArchiveWorker { disk: shell.monitor.disk_timer(), ..worker };
     // The lanes need their checkpoints all the same.
     let outbox =
         worker.outbox.contents().inspect_err(|error| tracing::warn!(%error, "cannot read the outbox"));
@@ -160,12 +168,21 @@ impl ArchiveWorker {
         uploader: Uploader,
         reach: impl Fn(bool) -> Result<History, HistoryError> + Send + Sync + 'static,
     ) -> io::Result<ArchiveWorker> {
-        let (checkpoints, reach) = (Checkpoints::open(Files::real(), folder)?, Arc::new(reach) as Reach);
+        ArchiveWorker::with_pruner(folder, uploader, None, Arc::new(reach))
+    }
+
+    fn with_pruner(
+        folder: &Path,
+        uploader: Uploader,
+        pruner: Option<Pruner>,
+        reach: Reach,
+    ) -> io::Result<ArchiveWorker> {
+        let checkpoints = Checkpoints::open(Files::real(), folder)?;
         let (writes, begun) = mpsc::sync_channel(3);
         let (delivered, deliveries) = mpsc::sync_channel(1);
         let ((shipped, shippings), (tended, tendings)) = (mpsc::sync_channel(1), mpsc::sync_channel(1));
         let receipt_on_disk = checkpoints.last_receipt()?;
-        let mut keeper = StoreKeeper::new(uploader, Outbox::of(folder), reach.clone());
+        let mut keeper = StoreKeeper::new(uploader, Outbox::of(folder), reach.clone()).with_pruner(pruner);
         thread::Builder::new().name("uploader".into()).spawn(move || {
             Priority::Spare.assume();
             for write in begun {

@@ -109,6 +109,7 @@ impl OwnCopy {
         Ok(Tended {
             catalogue: self.catalogue.clone(),
             trouble: self.trouble.clone(),
+            is_short: history.space().is_some_and(super::room::is_short),
             hole,
             fork: None,
             read,

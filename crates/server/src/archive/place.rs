@@ -3,6 +3,7 @@
 use std::fmt;
 use std::path::{Component, Path, PathBuf};
 
+use crate::monitor::Space;
 use crate::{Config, Misuse, misuse};
 
 /// As many as the kernel follows.
@@ -15,6 +16,11 @@ pub enum StorePlace {
 }
 
 impl StorePlace {
+    /// That of a folder's disk, if it tells.
+    pub(super) fn space(&self) -> Option<Space> {
+        if let StorePlace::Folder(folder) = self { Space::at(folder) } else { None }
+    }
+
     /// A folder that is not given from the root is taken to be in `base`.
     pub fn parse(address: &str, base: &Path) -> Result<StorePlace, Misuse> {
         let in_s3 = address.strip_prefix("s3://").map(|rest| rest.split_once('/').unwrap_or((rest, "")));

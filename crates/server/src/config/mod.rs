@@ -4,6 +4,7 @@ pub mod address;
 mod moves;
 mod plan;
 mod relayout;
+mod retention;
 mod supervisors;
 mod venue;
 mod zones;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::moves::{Moves, OWN_POST, Spare};
 pub use self::plan::{Ports, Size, threads_for_cores};
+pub use self::retention::{Age, Retention, WhenFull};
 pub use self::zones::{Dealer, numbered_zones};
 use crate::archive::StorePlace;
 use crate::files::{Files, behind_links};
@@ -64,6 +66,8 @@ pub struct Config {
     // archive then steps the whole venue. Turn it on for a show that is to be watched. See journal/a-broadcast-of-files.md.
     /// Where the archives put the show as files, for those who are not inside.
     pub broadcast: Option<crate::archive::broadcast::Broadcast>,
+    #[serde(default, skip_serializing_if = "Retention::keeps_all")]
+    pub history: Retention,
     pub layout: Layout,
     /// The venue that a new world opens with. From then on the log says what it is.
     #[serde(with = "venue", default = "Venue::plaza")]
@@ -166,6 +170,7 @@ impl Config {
             real_time: false,
             audience: None,
             broadcast: None,
+            history: Retention::default(),
             layout,
             venue: Venue::plaza(),
             supervisors: BTreeMap::new(),
@@ -240,7 +245,7 @@ impl Config {
         self.gates().filter(move |(gate, _)| self.parts[gate].is_feeder == is_feeder)
     }
 
-    fn validate(&self) -> Result<(), String> {
+    pub fn validate(&self) -> Result<(), String> {
         let Layout { shards, replicas, directors, archives } = self.layout;
         if ![3, 5].contains(&replicas) {
             return Err(format!("layout.replicas is {replicas}; make it 3 or 5"));
@@ -251,7 +256,10 @@ impl Config {
         if self.keys.as_os_str().is_empty() {
             return Err("`keys` is empty; name the folder of keys, such as \"keys\"".into());
         }
-        StorePlace::of(self).map_err(|error| format!("store: {error}"))?;
+        let store = StorePlace::of(self).map_err(|error| format!("store: {error}"))?;
+        if self.history.when_full == WhenFull::Prune && !matches!(store, StorePlace::Folder(_)) {
+            return Err("history.when_full: a bucket does not tell when it is full; use `keep_for`".into());
+        }
         self.broadcast
             .iter()
             .try_for_each(|it| it.validate(self))

@@ -4,18 +4,21 @@
 //! An opening is no licence to delete: it may have been copied from a store that is pruned to a shorter age. Only what lies
 //! before a cut that is old enough for this prune goes.
 
+use std::time::Duration;
+
 use quayside_cluster::protocol::history::Link;
 use quayside_cluster::protocol::lineage::WorldId;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
 use super::answers;
-use super::dates::{first_unproven, first_young};
+use super::dates::{clocks_leapt_by, first_unproven, first_young};
 use super::origin::origin;
 use super::register::Register;
 use crate::archive::{
     BranchId, Cut, History, HistoryError, Kind, Opening, StoredFile, Stretch, Uptime, unless_lost,
 };
+use crate::recorder::wall_time;
 
 pub struct Pruned {
     pub begins_after: Tick,
@@ -27,6 +30,35 @@ pub struct Pruned {
     pub held_by: Option<BranchId>,
 }
 
+/// `kept` is a tick that a running cluster has just reached, or an earlier one. Unless it `trusts_clocks`, a stop counts towards
+/// an age only as far as uptimes prove it.
+pub fn prune_older_than(
+    history: &History,
+    age: Duration,
+    kept: Option<Tick>,
+    trusts_clocks: bool,
+) -> Result<Pruned, HistoryError> {
+    let now = wall_time();
+    let leap = kept.map(|kept| clocks_leapt_by(history, kept, now)).transpose()?;
+    let before = history.cutoff(now, age + leap.unwrap_or_default())?;
+    let nameless = Uptime { boot: String::new(), up_for: Duration::ZERO, at: now };
+    prune(history, before, (!trusts_clocks).then(|| Uptime::now().unwrap_or(nameless)).as_ref())
+}
+
+/// Cuts at the first whole checkpoint from this tick on, or as near to it as may be, whatever the clocks say. A branch that is not
+/// live goes only if it is older than that tick's segment.
+pub fn prune_through(history: &History, tick: Tick) -> Result<Pruned, HistoryError> {
+    let mut young = None;
+    for (later, _) in history.checkpoints()?.into_iter().filter(|it| it.0 >= tick) {
+        if !history.is_abridged(later)? {
+            young = Some(later.next());
+            break;
+        }
+    }
+    let dated = history.segment_dates()?.into_iter().rfind(|it| it.0 <= tick);
+    prune_with_sidelines(history, Time::NEVER, young, dated.map_or_else(Time::default, |it| it.1))
+}
+
 /// Keeps every tick that started after `before`, by the venue's clock or by the store's dates, and the checkpoint that they follow.
 /// With this machine's uptime it also keeps whatever only those clocks say is older.
 pub fn prune(history: &History, before: Time, now: Option<&Uptime>) -> Result<Pruned, HistoryError> {
@@ -34,7 +66,17 @@ pub fn prune(history: &History, before: Time, now: Option<&Uptime>) -> Result<Pr
     let unproven = now.map(|now| first_unproven(history, before, now)).transpose()?.flatten();
     let is_in_doubt = unproven.is_some_and(|unproven| young.is_none_or(|young| unproven < young));
     let young = if is_in_doubt { unproven } else { young };
-    let sidelines = history.sidelines(before)?;
+    Ok(Pruned { is_in_doubt, ..prune_with_sidelines(history, before, young, before)? })
+}
+
+/// A branch that has been added to after `in_use_after` keeps its past.
+fn prune_with_sidelines(
+    history: &History,
+    before: Time,
+    young: Option<Tick>,
+    in_use_after: Time,
+) -> Result<Pruned, HistoryError> {
+    let sidelines = history.sidelines(in_use_after)?;
     let in_use = sidelines
         .iter()
         .filter(|it| it.is_young)
@@ -48,7 +90,7 @@ pub fn prune(history: &History, before: Time, now: Option<&Uptime>) -> Result<Pr
         let sizes = history.forget(sideline)?;
         (pruned.files, pruned.bytes) = (pruned.files + sizes.len(), pruned.bytes + sizes.iter().sum::<u64>());
     }
-    Ok(Pruned { is_in_doubt, held_by: held_by.map(|it| it.1), ..pruned })
+    Ok(Pruned { held_by: held_by.map(|it| it.1), ..pruned })
 }
 
 /// If an earlier cut `has_made_room`, a failure must leave that room.

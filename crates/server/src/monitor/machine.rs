@@ -63,7 +63,7 @@ pub(super) fn watch(launch: &Launch, tell: impl Fn(Machine) -> bool + Send + 'st
                 kept_waiting: now.waited.saturating_sub(then.waited).as_secs_f64() / one_core,
                 disks: folders
                     .iter()
-                    .filter_map(|(holds, it)| Some((holds.to_string(), space(it)?)))
+                    .filter_map(|(holds, it)| Some((holds.to_string(), Space::at(it)?)))
                     .collect(),
             };
             if !tell(machine) {
@@ -85,10 +85,13 @@ fn folders_of(Launch { config, me, data, .. }: &Launch) -> Vec<(&'static str, Pa
     }
 }
 
-fn space(folder: &Path) -> Option<Space> {
-    let disk = rustix::fs::statvfs(folder).ok().filter(|disk| disk.f_blocks > 0)?;
-    let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
-    Some(Space { free_bytes: bytes(disk.f_bavail), size_bytes: bytes(disk.f_blocks) })
+impl Space {
+    /// None if the disk does not tell its size.
+    pub(crate) fn at(folder: &Path) -> Option<Space> {
+        let disk = rustix::fs::statvfs(folder).ok().filter(|disk| disk.f_blocks > 0)?;
+        let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
+        Some(Space { free_bytes: bytes(disk.f_bavail), size_bytes: bytes(disk.f_blocks) })
+    }
 }
 
 impl Totals {

@@ -45,7 +45,7 @@ pub use self::usage::Usage;
 pub use self::vitals::Status;
 use self::vitals::Vitals;
 use crate::api::{FeedRelay, Relay};
-use crate::archive::{Sharing, StorePlace, StoredLinks};
+use crate::archive::{Pruning, Sharing, StorePlace, StoredLinks};
 use crate::config::Moves;
 use crate::feed::Desk;
 use crate::gate::certificate;
@@ -303,6 +303,10 @@ impl Monitor {
 
     pub fn note_editions(&self, editions: &keys::Editions) {
         self.vitals().status.editions = editions.by_name();
+    }
+
+    pub fn note_pruning(&self, pruning: Pruning) {
+        self.vitals().status.pruning = pruning;
     }
 
     pub fn note_moves(&self, moves: Moves) {

@@ -20,6 +20,7 @@ use super::machine::Machine;
 use super::timings::Timings;
 use super::touch::{Connectivity, OUT_OF_TOUCH};
 use super::usage::Usage;
+use crate::archive::Pruning;
 
 /// An idle part's loop turns once a second.
 const HUNG_AFTER: Duration = Duration::from_secs(3);
@@ -109,6 +110,9 @@ pub struct Status {
     /// Those that it has yet to catch up with, since it started. Till then `copy_lacks` may be too low.
     #[serde(default)]
     pub copy_awaits: Vec<ArchiveId>,
+    /// For an archive that prunes by itself.
+    #[serde(default)]
+    pub pruning: Pruning,
     /// For an archive: why it cannot add to the broadcast.
     pub broadcast_trouble: Option<String>,
     /// For a log replica or an archive: its disk is full, fails or hangs.

@@ -88,6 +88,8 @@ pub struct OfferHistory {
     pub catalogue: Arc<Catalogue>,
     /// Where the copy is, in the server's own words. Each copy notes that of the others, so that `restore` can say which it lacks.
     pub place: Option<String>,
+    /// It takes files, and its disk is not short of room.
+    pub has_room: bool,
 }
 
 /// An archive to one that has offered these files. The answer is [`HistoryFiles`], which may have only the first few.

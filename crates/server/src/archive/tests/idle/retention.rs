@@ -1,0 +1,146 @@
+//! A store on a small real disk, and what an archive deletes by itself.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use super::*;
+use crate::archive::pruner::Rounds;
+use crate::config::{Retention, WhenFull};
+use crate::monitor::Space;
+use crate::tests::storage::mounted::Mount;
+
+const DISK_BYTES: u64 = 2 << 20;
+const MAKES_ROOM: Retention = Retention { keep_for: None, when_full: WhenFull::Prune };
+const KEEPS_NOTHING: Retention =
+    Retention { keep_for: Some(crate::config::Age(Duration::ZERO)), when_full: WhenFull::Wait };
+
+fn small_disk() -> Option<(Mount, PathBuf)> {
+    match Mount::new(&format!("mount -t tmpfs -o size={DISK_BYTES} none disk")) {
+        Ok(mount) => {
+            let store = mount.0.path().join("disk/history");
+            Some((mount, store))
+        }
+        // Not by `eprintln`, which a test that passes does not show.
+        Err(why) => writeln!(io::stderr(), "SKIPPED: cannot mount tmpfs: {}", why.trim()).ok().and(None),
+    }
+}
+
+fn free_at(store: &Path) -> u64 {
+    Space::at(store).unwrap().free_bytes
+}
+
+fn leave_free(store: &Path, bytes: u64) {
+    fs::write(store.with_file_name("filler"), vec![1; (free_at(store) - bytes) as usize]).unwrap();
+}
+
+impl Hall {
+    fn in_folder(store: &Path) -> Hall {
+        Hall { history: History::in_folder(store).unwrap(), ..Hall::open() }
+    }
+
+    fn take_a_round(&self, retention: Retention, store: &Path) -> Pruning {
+        let mut rounds = Rounds::new(retention);
+        rounds.take(&StorePlace::Folder(store.into()), &self.lineage, self.head, Instant::now());
+        rounds.pruning()
+    }
+}
+
+#[test]
+fn a_copy_says_when_its_disk_is_short_of_room_and_still_takes_what_the_log_is_to_drop() {
+    let Some((_mount, store)) = small_disk() else { return };
+    let (folder, way_in) = (tempfile::tempdir().unwrap(), store.clone());
+    let (reach, uploader) = (move |_| History::in_folder(&way_in), Uploader::new(Sharing::Scattered, "test"));
+    let mut keeper = StoreKeeper::new(uploader, Outbox::of(folder.path()), Arc::new(reach));
+    let (head, received, wanted, places) = Default::default();
+    let tend = Tend { lineage: lineage(1), head, received, wanted, surveys: false, places };
+    assert!(!keeper.tend(&tend).is_short);
+    leave_free(&store, DISK_BYTES / 5);
+    assert!(keeper.tend(&tend).is_short);
+    assert!(matches!(keeper.ship(&first_upload(1)), Shipping::Arrived { .. }));
+}
+
+#[test]
+fn a_history_of_many_times_its_disk_is_pruned_as_it_comes_and_what_is_left_replays() {
+    let Some((_mount, store)) = small_disk() else { return };
+    let (mut hall, mut cuts) = (Hall::in_folder(&store), Vec::new());
+    for _ in 0..80 {
+        assert!(!crate::archive::room::is_short(Space::at(&store).unwrap()));
+        hall.have_a_visit().unwrap();
+        let pruning = hall.take_a_round(MAKES_ROOM, &store);
+        assert_eq!(pruning.trouble, None);
+        cuts.extend(pruning.made_room_through);
+        let [first, last] = hall.read_through().unwrap();
+        assert_eq!((first - 1, last), (cuts.last().copied().unwrap_or_default(), hall.world.tick()));
+        assert!(cuts.is_empty() || free_at(&store) < DISK_BYTES / 2, "far more is gone than had to go");
+    }
+    let (end, stretch) = (hall.world.tick(), hall.history.last_stretch().unwrap());
+    assert!(stretch.start.0.0 > end.0 * 3 / 4, "the disk has held nearly all: {cuts:?}");
+    assert_eq!(hall.history.replay_to(&stretch, end).unwrap().world().digest(), hall.world.digest());
+    let doubled = hall.history.doubled().unwrap();
+    assert!(!doubled.is_empty() && doubled.iter().all(|it| it.0 > stretch.start.0));
+}
+
+#[test]
+fn no_history_is_deleted_for_a_disk_that_it_could_not_give_room() {
+    let Some((_mount, store)) = small_disk() else { return };
+    let mut hall = Hall::in_folder(&store);
+    (0..3).for_each(|_| hall.have_a_visit().unwrap());
+    leave_free(&store, DISK_BYTES / 16);
+    assert_eq!(hall.take_a_round(MAKES_ROOM, &store), Pruning::default());
+    assert_eq!(hall.read_through().unwrap()[0], Tick(1));
+}
+
+#[test]
+fn an_archive_prunes_to_its_age_and_no_further() {
+    let store = tempfile::tempdir().unwrap();
+    let mut hall = Hall::in_folder(store.path());
+    (0..3).for_each(|_| hall.have_a_visit().unwrap());
+    let keeps_a_day = Retention { keep_for: "1d".parse().ok(), ..KEEPS_NOTHING };
+    for (retention, first) in [(keeps_a_day, 1), (KEEPS_NOTHING, 1501)] {
+        // Files that were written all at once look like ones of a clock that was put back.
+        for (tick, _) in hall.history.segments().unwrap() {
+            let date = std::time::SystemTime::now() - quayside_wire::TICK * (1830 - tick.0) as u32;
+            fs::File::open(store.path().join(Kind::Segment.name(tick))).unwrap().set_modified(date).unwrap();
+        }
+        assert_eq!(hall.take_a_round(retention, store.path()), Pruning::default());
+        assert_eq!(hall.read_through().unwrap(), [Tick(first), hall.world.tick()]);
+    }
+}
+
+#[test]
+fn neither_a_trial_nor_a_cluster_with_a_rival_prunes_by_itself() {
+    let store = tempfile::tempdir().unwrap();
+    let mut hall = Hall::in_folder(store.path());
+    hall.stand_empty(3000);
+    (0..3).for_each(|_| hall.have_a_visit().unwrap());
+    let is_refused = |hall: &Hall, words: &str| {
+        let trouble = hall.take_a_round(KEEPS_NOTHING, store.path()).trouble.unwrap_or_default();
+        assert!(trouble.contains(words), "{trouble}");
+        assert_eq!(hall.history.ticks(Kind::Opening).unwrap(), []);
+    };
+    hall.lineage.add(Start::new(77, Some(hall.lineage.cluster)));
+    is_refused(&hall, "another cluster's");
+
+    let mut hall = hall.rolled_back_to(3000);
+    hall.stand_empty(600);
+    hall.have_a_visit().unwrap();
+    is_refused(&hall, "which is the real one");
+}
+
+#[test]
+fn room_is_not_made_from_the_past_of_a_younger_branch() {
+    let mut hall = Hall::open();
+    hall.stand_empty(3000);
+    (0..3).for_each(|_| hall.have_a_visit().unwrap());
+    let mut hall = hall.rolled_back_to(3000);
+    hall.stand_empty(600);
+    hall.have_a_visit().unwrap();
+
+    let (pruned, own) =
+        (crate::generation::prune_through(&hall.history, Tick(4200)), hall.uploader.own_line());
+    let (pruned, own) = (pruned.unwrap(), own.unwrap().tip());
+    assert_eq!((pruned.begins_after, pruned.held_by), (Tick(900), Some(own)));
+    hall.history.choose(Some(own)).unwrap();
+    assert_eq!(hall.read_through().unwrap(), [Tick(901), hall.world.tick()]);
+}

@@ -1,0 +1,54 @@
+# History leaves room
+
+**The problem.** Without a shared store, each of three archives keeps all history on a disk that also has replicas. At a full house's peak that is 4.3 GB an hour on each, and only a command could delete any.
+One small disk took its replicas down with it, and three of one size stopped the show together.
+
+## What should give way
+
+A disk is finite. So in the end a venue must delete history, or stop. No rule does neither.
+
+| By default | |
+|---|---|
+| Delete the oldest, and say so | The show goes on. But those are the last copies of the record of calls, and of rewards that nobody may have read yet, and the released manual says that only `prune` deletes. A warning does not bring them back |
+| Delete only checkpoints, which a replay can compute again | By arithmetic a tenth more time at a peak, and a quarter on average. Copies would have to agree not to fetch them back. Not built |
+| Keep each stretch on two disks of three | Half as much time again, and no copy would replay by itself. Not built |
+| Shut the doors when the room is under a show's length | The venue would empty, and an empty one stores 1 kB an hour. But it turns players away from a show that might have fitted. Not built |
+| **Delete nothing unasked, and make asking easy** | `init` says what will happen, and has `--when-full prune` and `--keep-history`. The one case that needs no choice, a single short disk, is handled by itself |
+
+## A wrong guess: a hard floor
+
+The first version had every folder store refuse files below a floor. Its tests on a small tmpfs passed. Then three machines played on a tmpfs of 32 MB each, with 300 bots, and all were filled to just above the floor.
+
+| One run each, of 4 minutes | |
+|---|---|
+| The build before | Replicas ran out of room again and again, and went on each time that the log was trimmed |
+| A hard floor | The log's own growth took the disks under the floor. History was refused, so the log could not be trimmed. **The show stopped for good** after 77 s, and after 110 s with `when_full = "prune"` |
+
+A tick takes far more room in the log than in history, so to refuse a segment never saves any. The same would have followed every outage of a store that shares the log's disk.
+
+So a short copy stands aside only while most archives say in their offers that they have room. Otherwise it takes what the log is waiting to drop, and nothing older. That needs no timer, and a shared folder has no floor at all.
+While it stands aside it ranks last as a writer, and goes back to standby after one upload.
+
+## Pruning by itself
+
+It is the command's own code, on a thread of each archive. Three things needed care.
+
+- **Whose store it is.** A trial may have other settings than production, and the same store. So the thread acts only on the word of an uploader that has just found its own line to be live, and then checks the claim, the branches and the head again.
+- **Blocks, not bytes.** The first version added up the files' lengths. A small crowd's segment is far less than a block, and has a manifest in another, so it deleted many times too much. The test on tmpfs found that.
+- **A mark that can be reached.** With a fixed mark, a disk that something else had filled to between the mark and the floor lost all but the last 20 s of history, for 0.3 MB. History may now have half of whatever is above the floor.
+
+The mark is an eighth of the room that history could have, and not of the disk. So the alerts at a tenth stay quiet on a disk of its own, and a disk that others have mostly filled still keeps some.
+
+## Measured
+
+Three machines on loopback, each with a tmpfs of 64 MB, whose floor is 16. 150 bots played, on a very busy computer. One run each.
+
+| Filled to | For 3 minutes | Afterwards |
+|---|---|---|
+| One disk, 15.5 MB | Its copy stayed at 356 kB while the others grew by 0.7 and 0.9 MB. All 17 parts stayed ready, and `status` named the copy | With room again it caught up, and replayed to the others' digest |
+| All three, 15.5 MB | History went on, and so did the show. Two copies lacked one file | Both that were replayed had one digest, and `restore` lost nothing |
+| All three, 24.9 MB, with `"prune"` | Each copy was cut again and again, and `status` said where. This was the build with the fixed mark | What was left replayed, and `restore` had all 150 bodies |
+
+The show's stop on wholly full disks was not played again with this rule, which then takes every new segment as before.
+
+Nothing was run at a full house, or on a real disk. A prune reads each segment that it deletes three times, at the lowest priority; its cost at that size is not known.

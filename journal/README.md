@@ -177,6 +177,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 
 ## Running a show
 
+- [Bytes from a body](bytes-from-a-body.md): performers' poses, past the log and in no packet of their own.
 - [The stage door, and passes in tickets](the-stage-door.md): who may pass a closed door, and four bits in a body that had none to spare.
 - [Cues, performers and who is who](cues-and-who-is-who.md): a set list that the log runs, and how cues were lost, late and doubled.
 - [A show's own rules](a-shows-own-rules.md): a module that is called for each body, what it costs, and how a show without one pays nothing.

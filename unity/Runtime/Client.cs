@@ -126,6 +126,19 @@ namespace Quayside
             }
         }
 
+        /// <summary>Sends everyone else 1 to 256 bytes, as a performer: a pose, say. Any other length, or role, gives BadArgument.</summary>
+        public Status Stream(byte[] bytes)
+        {
+            fixed (byte* first = bytes) return Native.quayside_stream(handle, first, (uint)(bytes?.Length ?? 0));
+        }
+
+        /// <summary>The newest sample of a performer's stream, as of the last Update, if one has come in the last second.</summary>
+        public bool TryGetSample(uint body, out Sample sample)
+        {
+            sample = default(Sample);
+            fixed (Sample* into = &sample) return Native.quayside_sample(handle, body, into) == Status.Ok;
+        }
+
         /// <summary>Answers <see cref="EventKind.Renew"/>.</summary>
         public Status Renew(string[] gates, string ticket, string[] certificates = null)
         {

@@ -37,6 +37,8 @@ namespace Quayside
         [DllImport(Library)] public static extern Status quayside_number_of(Handle client, byte* id, ulong request);
         [DllImport(Library)] public static extern Status quayside_follow(Handle client, ulong* players, uint count);
         [DllImport(Library)] public static extern Status quayside_cue(Handle client, Cue* cue, ulong request);
+        [DllImport(Library)] public static extern Status quayside_stream(Handle client, byte* bytes, uint length);
+        [DllImport(Library)] public static extern Status quayside_sample(Handle client, uint body, Sample* sample);
         [DllImport(Library)] public static extern Status quayside_renew(Handle client, Admission* admission);
         [DllImport(Library)] public static extern Status quayside_leave(Handle client);
     }

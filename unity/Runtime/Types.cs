@@ -73,6 +73,21 @@ namespace Quayside
         public fixed byte Bytes[256];
     }
 
+    /// <summary>One moment of a performer's stream, such as a pose. The first Length of its bytes were sent.</summary>
+    public unsafe struct Sample
+    {
+        public ulong Tick;
+        public uint Body, Length;
+        public fixed byte Bytes[256];
+
+        /// <summary>For a game that has no unsafe code.</summary>
+        public byte GetByte(int index)
+        {
+            if ((uint)index >= Length) throw new ArgumentOutOfRangeException(nameof(index));
+            fixed (byte* first = Bytes) return first[index];
+        }
+    }
+
     public struct Block
     {
         public float West, South, East, North, Height, Underside;

@@ -75,6 +75,13 @@ static class Play
         for (var number = 0; !client.TryGetBoard(out var board) || board.Module == 0; number++) Frame(number);
         if (client.Say(0) != Status.BadArgument || client.Say(1, request: 9) != Status.Ok) throw new Exception("no word was said");
         for (Event next; !client.Poll(out next) || next.Request != 9;) Thread.Sleep(1);
+        // Its band streams, and so does a performer whose ticket is good for that.
+        if (client.Stream(new byte[256]) != Status.Ok) throw new Exception("nothing was streamed");
+        foreach (var wrong in new[] { null, new byte[0], new byte[257] })
+            if (client.Stream(wrong) != Status.BadArgument) throw new Exception("a sample of a wrong size was taken");
+        var pose = default(Sample);
+        for (var number = 0; !Array.Exists(bodies, it => it.Id != 0 && client.TryGetSample(it.Id, out pose)); number++) Frame(number);
+        if (pose.Length != 16 || pose.GetByte(0) == 0 || pose.Body == body) throw new Exception("that is not the band's pose");
         answers = 0;
         var bytes = Allocated(() => { for (var number = 0; number < 500 || answers == 0; number++) Frame(number); });
         Console.WriteLine($"frames allocated {bytes} bytes; the counter sees an object: {Allocated(() => kept = new object()) > 0}");

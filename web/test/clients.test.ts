@@ -68,6 +68,21 @@ test("a performer's cue reaches a fan, who can look them up and follow them, but
   await Promise.all([singer.leave(), fan.leave()]);
 });
 
+test("a performer's stream reaches a fan, who can send none", async () => {
+  const key = readFileSync(join(demo.folder, "keys/tickets.key"), "utf8");
+  const ticket = issueTicket(key, 85n, "west", { role: "performer", passes: ["pass3"] });
+  const singer = await Client.join({ ...(await demo.admit(0)), ticket });
+  const fan = await Client.join(await demo.admit(86));
+  expect(() => fan.stream(Uint8Array.of(1))).toThrow("Only a performer");
+  expect(() => singer.stream(new Uint8Array(0))).toThrow("1 to 256");
+  expect(() => singer.stream(new Float32Array(65))).toThrow("cannot be 260");
+  expect(() => singer.stream([1] as never)).toThrow(TypeError);
+  const sending = setInterval(() => singer.stream(Uint16Array.of(9, 0x0201, 9).subarray(1, 2)), 66);
+  const sample = await fan.next("sample").finally(() => clearInterval(sending));
+  expect(sample).toMatchObject({ body: singer.body, bytes: Uint8Array.of(1, 2) });
+  await Promise.all([singer.leave(), fan.leave()]);
+});
+
 test("a performer whose ticket is renewed as a fan's is shown out, though their gate is sound", async () => {
   const [key, admission] = [readFileSync(join(demo.folder, "keys/tickets.key"), "utf8"), await demo.admit(0)];
   const singer = await Client.join({

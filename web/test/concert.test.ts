@@ -126,6 +126,19 @@ test("a spectator sees the band and a visiting singer on the stage, and hears th
   expect(await called).toBe("jump");
 });
 
+test("the band's arms are drawn by the poses that it streams", async () => {
+  const page = await visit("role=spectator");
+  const gestures = () => {
+    const { neighbours, people } = quayside.world;
+    return neighbours.performers.map((body) => people.rowOf(body)?.[9]!).filter((it) => it >= 8);
+  };
+  await eventually(() => page.evaluate(gestures).then((it) => new Set(it).size)).toBe(5);
+  const arms = () => page.evaluate(() => [...quayside.world.dancers.arms.subarray(0, 30)]);
+  const before = await arms();
+  const moved = (now: number[]) => Math.max(...now.map((it, nth) => Math.abs(it - before[nth]!)));
+  await eventually(() => arms().then(moved)).toBeGreaterThan(0.3);
+});
+
 test("a name that is too long for a ticket is refused in words", async () => {
   const page = await visit(`name=${"é".repeat(30)}`);
   await eventually(() => page.innerText("#notice")).toMatch(/name.*48/);

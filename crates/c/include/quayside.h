@@ -239,6 +239,16 @@ typedef struct QuaysideCue {
   uint32_t elapsed;
 } QuaysideCue;
 
+// One moment of a performer's stream, such as a pose.
+typedef struct QuaysideSample {
+  // When it was made.
+  uint64_t tick;
+  uint32_t body;
+  // So many of the bytes were sent. The rest are zeros.
+  uint32_t length;
+  uint8_t bytes[256];
+} QuaysideSample;
+
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus
@@ -315,6 +325,18 @@ QuaysideStatus quayside_follow(struct QuaysideClient *client, const uint64_t *pl
 
 // Gives a cue, as a performer.
 QuaysideStatus quayside_cue(struct QuaysideClient *client, const struct QuaysideCue *cue, uint64_t request);
+
+// Sends everyone else 1 to 256 bytes, as a performer: a pose, say. They are copied. One sample goes in each tick at most, and any
+// may be lost. No event answers it. Any other length, or a ticket that is not a performer's, gives `QUAYSIDE_STATUS_BAD_ARGUMENT`.
+QuaysideStatus quayside_stream(struct QuaysideClient *client,
+                               const uint8_t *bytes,
+                               uint32_t length);
+
+// Copies the newest sample of a performer's stream, as of the last `quayside_frame`. Gives `QUAYSIDE_STATUS_NOT_YET` if none has
+// come from that body for a second.
+QuaysideStatus quayside_sample(struct QuaysideClient *client,
+                               uint32_t body,
+                               struct QuaysideSample *sample);
 
 // Answers `QUAYSIDE_EVENT_KIND_RENEW`.
 QuaysideStatus quayside_renew(struct QuaysideClient *client, const struct QuaysideAdmission *admission);

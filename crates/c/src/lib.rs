@@ -8,6 +8,8 @@
 
 #[deny(unsafe_code)]
 mod handle;
+#[deny(unsafe_code)]
+mod samples;
 #[cfg(test)]
 mod tests;
 #[deny(unsafe_code)]
@@ -20,7 +22,7 @@ use std::mem::MaybeUninit;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use quayside_client::transport::Trust;
-use quayside_wire::{CueDraft, MAX_FRIENDS, PlayerId, Watch};
+use quayside_wire::{CueDraft, MAX_FRIENDS, MAX_SAMPLE_BYTES, PlayerId, Watch};
 use quayside_world::{BodyId, Tick};
 
 pub use crate::handle::Handle;
@@ -198,6 +200,36 @@ pub unsafe extern "C" fn quayside_cue(
         Some(
             client.request(Command::Cue(request, CueDraft { tick: Tick(tick), lasts, elapsed, topic, data })),
         )
+    })
+}
+
+/// Sends everyone else 1 to 256 bytes, as a performer: a pose, say. They are copied. One sample goes in each tick at most, and any
+/// may be lost. No event answers it. Any other length, or a ticket that is not a performer's, gives `QUAYSIDE_STATUS_BAD_ARGUMENT`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn quayside_stream(
+    client: Option<&mut Handle>,
+    bytes: *const u8,
+    length: u32,
+) -> Status {
+    guard(client, |client| {
+        let is_sound =
+            client.is_performer && !bytes.is_null() && (1..=MAX_SAMPLE_BYTES).contains(&(length as usize));
+        let copy = || unsafe { std::slice::from_raw_parts(bytes, length as usize) }.to_vec();
+        is_sound.then(|| client.request(Command::Stream(copy())))
+    })
+}
+
+/// Copies the newest sample of a performer's stream, as of the last `quayside_frame`. Gives `QUAYSIDE_STATUS_NOT_YET` if none has
+/// come from that body for a second.
+#[unsafe(no_mangle)]
+pub extern "C" fn quayside_sample(
+    client: Option<&mut Handle>,
+    body: u32,
+    sample: Option<&mut MaybeUninit<Sample>>,
+) -> Status {
+    guard(client, |client| {
+        let sample = sample?;
+        Some(client.sample(body).map(|it| sample.write(it)).map_or(Status::NotYet, |_| Status::Ok))
     })
 }
 

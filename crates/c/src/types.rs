@@ -199,6 +199,18 @@ pub struct Board {
     pub bytes: [u8; 256],
 }
 
+/// One moment of a performer's stream, such as a pose.
+#[derive(Clone, Copy, Debug)]
+#[repr(C)]
+pub struct Sample {
+    /// When it was made.
+    pub tick: u64,
+    pub body: u32,
+    /// So many of the bytes were sent. The rest are zeros.
+    pub length: u32,
+    pub bytes: [u8; 256],
+}
+
 /// All that there is to draw. Its arrays are the library's, and last until the next `quayside_frame` or `quayside_free`.
 #[derive(Clone, Copy, Debug)]
 #[repr(C)]

@@ -14,6 +14,7 @@ use quayside_world::{BodyId, Intent, Place, TICKS_PER_SECOND, Tick};
 use tokio::sync::{Notify, mpsc::Receiver};
 use tokio::time::{Instant as TimerInstant, sleep_until};
 
+use crate::samples::Samples;
 use crate::types::{Block, Body, Event, EventKind, Viewing};
 
 /// A picture is drawn as soon as the last is taken, and also after this long, so that a slow game gets no old one.
@@ -34,6 +35,7 @@ pub enum Command {
     Who(u64, BodyId),
     NumberOf(u64, LoginId),
     Follow(Vec<PlayerId>),
+    Stream(Vec<u8>),
     View(Viewing),
     Leave,
     Panic,
@@ -47,7 +49,9 @@ impl Command {
             | Command::Cue(request, _)
             | Command::Who(request, _)
             | Command::NumberOf(request, _) => Some(request),
-            Command::Follow(_) | Command::View(_) | Command::Leave | Command::Panic => None,
+            Command::Follow(_) | Command::Stream(_) | Command::View(_) | Command::Leave | Command::Panic => {
+                None
+            }
         }
     }
 }
@@ -72,6 +76,7 @@ pub struct Buffer {
     pub floors: Option<Arc<Floors>>,
     pub clock: Option<Clock>,
     pub board: Option<quayside_wire::Board>,
+    pub samples: Samples,
     pub is_new: bool,
 }
 
@@ -103,6 +108,7 @@ pub struct Worker {
     /// The thread that asks for renewals holds it weakly, and so stops with the worker.
     events: Arc<mpsc::Sender<Event>>,
     news: Backlog,
+    samples: Samples,
     shared: Arc<Shared>,
     /// When a picture was last taken, and how long the game's frames have lately been.
     taken: Option<Instant>,
@@ -117,8 +123,20 @@ pub struct Worker {
 
 impl Worker {
     pub fn new(events: mpsc::Sender<Event>, shared: Arc<Shared>) -> Worker {
-        let (news, taken, frame, drawn, clock, wish, cluster, replies) = Default::default();
-        Worker { events: events.into(), news, shared, taken, frame, drawn, clock, wish, cluster, replies }
+        let (news, samples, taken, frame, drawn, clock, wish, cluster, replies) = Default::default();
+        Worker {
+            events: events.into(),
+            news,
+            samples,
+            shared,
+            taken,
+            frame,
+            drawn,
+            clock,
+            wish,
+            cluster,
+            replies,
+        }
     }
 
     /// Returns the last event.
@@ -253,6 +271,8 @@ impl Worker {
                 Event { number: player.0, ..Event::new(EventKind::Accepted) }
             }),
             Command::Follow(friends) => client.follow(&friends).expect("the caller has counted them"),
+            // Like any sample it may be lost: the player may be on their way out.
+            Command::Stream(bytes) => _ = client.stream(&bytes),
             Command::View(viewing) => {
                 let camera = Place::from_metres(viewing.camera_x.into(), viewing.camera_y.into());
                 client.set_camera((viewing.has_camera != 0).then_some(camera));
@@ -296,6 +316,7 @@ impl Worker {
                 self.clock = client.start_of(tick).map(|start| Clock(tick, start)).or(self.clock);
             }
             Update::Venue(_) | Update::Grid { .. } => {}
+            Update::Sample(sample) => self.samples.hear(Instant::now(), sample),
             Update::Reconnecting | Update::Cue(_) | Update::CueMoved(_) | Update::Following(_) => {
                 self.news.push(update)
             }
@@ -310,7 +331,7 @@ impl Worker {
 
     fn tell_news(&mut self, update: Update) {
         match update {
-            Update::Venue(_) | Update::Scene { .. } | Update::Grid { .. } => {
+            Update::Venue(_) | Update::Sample(_) | Update::Scene { .. } | Update::Grid { .. } => {
                 unreachable!("it is drawn, and not told")
             }
             Update::Connected { body, .. } => {
@@ -346,6 +367,7 @@ impl Worker {
         self.drawn.floors = client.floors();
         self.drawn.blocks.clear();
         self.drawn.blocks.extend(self.drawn.floors.iter().flat_map(|it| &it.venue().blocks).map(Block::from));
+        self.samples.copy_into(now, &mut self.drawn.samples);
         self.drawn.board = client.board();
         (self.drawn.clock, self.drawn.is_new) = (self.clock, true);
         std::mem::swap(&mut self.drawn, &mut self.shared.waiting.lock().expect("a swap cannot panic"));

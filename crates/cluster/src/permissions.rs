@@ -111,6 +111,7 @@ fn is_modest(message: &Message) -> bool {
         Message::AskPeople(ask) => ask.bodies.len().max(ask.players.len()) <= AskPeople::MOST,
         Message::AskEndings(ask) => ask.sessions.len() <= AskEndings::MOST,
         Message::Proposal(Proposal::Cue(cue)) => cue.draft.check_size().is_ok(),
+        Message::Streamed(it) => quayside_wire::CannotStream::check_size(&it.0.bytes).is_ok(),
         Message::ExactQuery(query) => query.wanted.len() <= MOST_ITEMS,
         Message::UntoldHellos(UntoldHellos(hellos)) => {
             hellos.len() <= UntoldHellos::MOST

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use quayside_cluster::protocol::control::ClusterState;
 use quayside_wire::{Numbering, Terms, Time, describe_venue, venue_tag};
+use quayside_world::Tick;
 
 use super::venue_parts::VenueParts;
 use super::view::Announcements;
@@ -34,6 +35,10 @@ impl Context {
     /// which knows, and answers them. Its partners see that it sends no final ticks, and step in.
     pub fn may_serve(&self) -> bool {
         self.now < self.ban_lease
+    }
+
+    pub fn tick_at(&self, time: Time) -> Option<Tick> {
+        Some(self.config.as_ref()?.terms.schedule.tick_at(time))
     }
 
     pub fn numbering(&self) -> Option<Numbering> {

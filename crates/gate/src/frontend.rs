@@ -6,7 +6,7 @@ use std::time::Duration;
 use quayside_cluster::protocol::address::{GateId, Group};
 use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::event::{RoundTiming, Verdicts};
-use quayside_cluster::protocol::message::{Endings, NotLeader, SessionReply, UntoldHellos};
+use quayside_cluster::protocol::message::{Endings, NotLeader, SessionReply, Streamed, UntoldHellos};
 use quayside_cluster::timeouts::LAPSE_AFTER;
 use quayside_cluster::timeouts::{ROLL_EVERY_SWEEPS, SWEEP_EVERY};
 use quayside_cluster::{Address, Event, Layout, Message};
@@ -249,6 +249,14 @@ impl Frontend {
                     .iter()
                     .for_each(|config| lookups::send_venue(now, name, config, player, outgoing));
             }
+            Up::Sample(sample) => {
+                if let Some(present) =
+                    context.tick_at(now).filter(|_| sample.body == own && context.may_serve())
+                {
+                    let (streams, performers) = egress.streams_and_performers();
+                    streams.hear_player(now, present, sample, performers);
+                }
+            }
             Up::Cue(message) => cues.hear(now, message, &egress.snapshots().cues, player, outgoing),
             Up::Hello { .. } | Up::StandBy { .. } | Up::Ping { .. } | Up::Bye { .. } | Up::FramesHeard(_) => {
             }
@@ -360,6 +368,10 @@ impl Frontend {
             (_, Message::People(people)) => {
                 lookups.people.hear_control(now, people, &mut connections.players, &mut connections.outgoing);
             }
+            (_, Message::Streamed(Streamed(sample))) => {
+                let (streams, performers) = self.egress.streams_and_performers();
+                context.tick_at(now).inspect(|&present| _ = streams.hear(now, present, &sample, performers));
+            }
             (_, Message::ExactReply(reply)) => lookups.exact.hear(reply, context, connections),
             _ => {}
         }
@@ -369,6 +381,9 @@ impl Frontend {
     pub fn hurry(&mut self, now: Time, out: &mut Out) {
         self.context.now = self.context.now.max(now);
         self.ingress.wake(now, &self.context, &mut self.connections.players, out);
+        for sample in self.egress.streams.made.drain(..) {
+            out.send(Address::Gate(self.sessions.partners.me), Streamed(sample));
+        }
     }
 
     pub fn wake(&mut self, now: Time, out: &mut Out) {

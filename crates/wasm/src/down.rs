@@ -117,6 +117,7 @@ impl ToJs for Down<'_> {
             Down::Who(WhoDown::Number(id, player)) => {
                 tagged!("Number", player: player, id: Js::text(id.as_str()))
             }
+            Down::Sample(sample) => tagged!("Sample", ..sample),
             Down::Board(board) => tagged!("Board", ..board),
         }
     }

@@ -132,6 +132,7 @@ fn tell(events: Js, event: &Event) {
         Event::Person { body, person } => tagged!("person", body: body, person: person),
         Event::WhoUnanswered { body } => tagged!("whoUnanswered", body: body),
         Event::Number { id, player } => tagged!("number", id: Js::text(id.as_str()), player: player),
+        Event::Sample(sample) => tagged!("sample", ..sample),
         Event::Following(friends) => tagged!("following", friends: show::friends(friends)),
         Event::Move { address } => tagged!("move", address: Js::text(address)),
         Event::Left(_) => tagged!("left"),
@@ -200,6 +201,7 @@ exports! {
     fn session_give_cue(it, draft: CueDraft) {
         it.session.give_cue(draft).map_or_else(|refusal| refusal.to_js(), |key| key.to_js())
     }
+    fn session_stream(it, now: Duration, bytes: Js) { it.session.stream(now, &bytes.to_bytes()).is_ok() }
     fn session_cues_had(it) { Js::array(&it.session.cues_had().to_bytes()) }
     fn session_recalls_cues(it) { it.session.recalls_cues() }
     fn session_recall_cues(it, bytes: Js) {

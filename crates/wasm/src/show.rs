@@ -1,6 +1,6 @@
 //! Cues, people and the board, as `web/client/src/show.ts` describes them.
 
-use quayside_wire::{Board, Cue, CueDraft, CueRefusal, CueVerdict, NO_BODY, Person, PlayerId};
+use quayside_wire::{Board, Cue, CueDraft, CueRefusal, CueVerdict, NO_BODY, Person, PlayerId, Sample};
 use quayside_world::BodyId;
 
 use crate::js::{FromJs, Js, ToJs, names, object};
@@ -48,6 +48,12 @@ impl ToJs for Person {
 
 pub fn friends(friends: &[(PlayerId, Option<BodyId>)]) -> Js {
     Js::list(friends.iter().map(|(player, body)| object! { player: player, body: body.unwrap_or(NO_BODY) }))
+}
+
+impl ToJs for Sample<&[u8]> {
+    fn to_js(&self) -> Js {
+        object! { body: self.body, tick: self.tick, bytes: Js::array(self.bytes) }
+    }
 }
 
 impl ToJs for Board {

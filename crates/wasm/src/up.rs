@@ -70,6 +70,7 @@ fn roles(it: Js) -> Option<Roles> {
 
 fn write(it: Js, out: &mut Vec<u8>) -> Option<()> {
     let ticket = &it.get::<Option<String>>("ticket").unwrap_or_default();
+    let bytes;
     let message = match it.get::<String>("kind").as_str() {
         "Hello" => {
             let (version, attempt, session) = (it.get("version"), it.get("attempt"), it.get("session"));
@@ -100,6 +101,11 @@ fn write(it: Js, out: &mut Vec<u8>) -> Option<()> {
         "CuesHeard" => Up::Cue(CueUp::Heard(it.get("through"))),
         "GiveCue" => {
             Up::Cue(CueUp::Give { body: it.get("body"), key: it.get("key"), draft: FromJs::from_js(it) })
+        }
+        "Sample" => {
+            bytes = it.get::<Js>("bytes").to_bytes();
+            quayside_wire::CannotStream::check_size(&bytes).ok()?;
+            Up::Sample(quayside_wire::Sample { body: it.get("body"), tick: it.get("tick"), bytes: &bytes })
         }
         "AskWho" => Up::Who(WhoUp::Ask(it.get("bodies"))),
         "AskNumber" => Up::Who(WhoUp::AskNumber(it.get::<String>("id").parse().ok()?)),

@@ -5,9 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::bytes::{Field, Reader, Step, codes, fields};
 use crate::packet::enclose;
+use crate::stream::STREAM_DOWN;
 use crate::{
-    Answer, Board, CrowdPacket, CueDown, Envelope, Malformed, PackedFrame, PlayerId, Refusal, Schedule, Seat,
-    Standing, Stub, Time, Turnaway, VenuePart, VenueRoot, WhoDown,
+    Answer, Board, CrowdPacket, CueDown, Envelope, Malformed, PackedFrame, PlayerId, Refusal, Sample,
+    Schedule, Seat, Standing, Stub, Time, Turnaway, VenuePart, VenueRoot, WhoDown,
 };
 
 /// What a spectator is welcomed with, and leaves with, in place of a body. Bodies are numbered from 1.
@@ -72,6 +73,8 @@ pub enum Down<'a> {
     Who(WhoDown),
     /// Five times a second, while the show has rules of its own.
     Board(Board),
+    /// Of another player's stream.
+    Sample(Sample<&'a [u8]>),
 }
 
 /// Please keep a second connection to this other gate, and say hello there as to a partner.
@@ -278,6 +281,7 @@ impl<'a> Down<'a> {
             }),
             Down::Cue(message) => message.encode(seat, out),
             Down::Board(board) => enclose(BOARD, seat, out, |out| board.put(out)),
+            Down::Sample(sample) => sample.encode(STREAM_DOWN, seat, out),
             Down::Who(message) => message.encode(seat, out),
         }
     }
@@ -320,6 +324,12 @@ impl<'a> Down<'a> {
         (envelope.kind == CROWD).then(|| CrowdPacket::read(&mut envelope.contents()).ok())?
     }
 
+    /// Reads a sound `Sample` message, and no other.
+    #[inline]
+    pub fn sample(envelope: Envelope<'a>) -> Option<Sample<&'a [u8]>> {
+        (envelope.kind == STREAM_DOWN).then(|| Sample::read(&mut envelope.contents()).ok())?
+    }
+
     /// `None` is a kind that this version does not know, which a client skips.
     pub fn decode(envelope: Envelope<'a>) -> Result<Option<Down<'a>>, Malformed> {
         let mut from = envelope.contents();
@@ -344,6 +354,7 @@ impl<'a> Down<'a> {
             }
             MOVE => Down::Move { address: from.text()? },
             READY => Down::Ready,
+            STREAM_DOWN => Down::Sample(Sample::read(&mut from)?),
             BOARD => Down::Board(from.get()?),
             PARTNER => {
                 let (attempt, serial, gate) = (from.get()?, from.get()?, from.get()?);

@@ -16,6 +16,7 @@ mod missed;
 mod packet;
 mod profile;
 mod queue;
+mod stream;
 #[cfg(test)]
 mod tests;
 mod ticket;
@@ -49,6 +50,7 @@ pub use missed::Missed;
 pub use packet::{Envelope, HEADER_BYTES, MAX_BATCH, MAX_DATAGRAM, Seat, VERSION, envelopes};
 pub use profile::{BadProfile, MAX_LOOK_BYTES, MAX_NAME_BYTES, Profile};
 pub use queue::{HANG_UP_FROM, Standing, Stub};
+pub use stream::{CannotStream, MAX_SAMPLE_BYTES, Sample};
 pub use ticket::{
     Area, BadKey, BadTicket, MAX_TICKET_BYTES, MAX_TICKET_KEYS, MayFind, NOT_BEFORE_LEEWAY, Ticket,
     TicketChecker, TicketIssuer, TicketKey,

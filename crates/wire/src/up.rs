@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::bytes::{Field, Reader, codes, fields};
 use crate::packet::enclose;
+use crate::stream::STREAM_UP;
 use crate::{
-    CueUp, Envelope, FrameReceipt, Malformed, Missed, PartName, Seat, SessionId, Stub, Watch, WhoUp,
+    CueUp, Envelope, FrameReceipt, Malformed, Missed, PartName, Sample, Seat, SessionId, Stub, Watch, WhoUp,
 };
 
 /// The most inputs in one message. A client that has more unanswered sends several messages.
@@ -66,6 +67,8 @@ pub enum Up<'a> {
     Who(WhoUp),
     /// What the player wants to be sent, and what has come. No reply.
     Watch(Watch),
+    /// Of a performer's own stream. No reply.
+    Sample(Sample<&'a [u8]>),
 }
 
 /// Which of the player's gates is to do what. It is the same on every connection, and each gate's duty follows from it.
@@ -262,6 +265,7 @@ impl<'a> Up<'a> {
             Up::Missed(missed) => enclose(MISSED, seat, out, |out| missed.put(out)),
             Up::FramesHeard(receipt) => enclose(FRAMES_HEARD, seat, out, |out| receipt.put(out)),
             Up::Roles(roles) => enclose(ROLES, seat, out, |out| roles.put(out)),
+            Up::Sample(sample) => sample.encode(STREAM_UP, seat, out),
             Up::Cue(message) => message.encode(seat, out),
             Up::Who(message) => message.encode(seat, out),
         }
@@ -309,6 +313,7 @@ impl<'a> Up<'a> {
             MISSED => Up::Missed(from.get()?),
             FRAMES_HEARD => Up::FramesHeard(from.get()?),
             ROLES => Up::Roles(from.get()?),
+            STREAM_UP => Up::Sample(Sample::read(&mut from)?),
             kind if CueUp::KINDS.contains(&kind) => Up::Cue(CueUp::read(kind, &mut from)?),
             kind if WhoUp::KINDS.contains(&kind) => Up::Who(WhoUp::read(kind, &mut from)?),
             _ => return Err(Malformed("its kind is not one that a player sends")),

@@ -5,7 +5,7 @@ import { sign } from "node:crypto";
  * @param {string} key The Ed25519 private key, as PEM.
  * @param {string | bigint} player Any id of up to 255 bytes. The same one leads back to the same body.
  * @param {string} area A zone's name.
- * @param {{ role?: string, name?: string, look?: string, beside?: string, beside_number?: string | number }} who
+ * @param {{ role?: string, passes?: string[], name?: string, look?: string, beside?: string, beside_number?: string | number }} who
  */
 export function issueTicket(key, player, area, who = {}) {
   const claims = { sub: String(player), exp: Math.floor(Date.now() / 1000) + 3600, area, ...who };

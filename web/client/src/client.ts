@@ -2,7 +2,7 @@ import { type Admission, Renewal } from "./admission.js";
 import { finite, playerId, playerNumberOrId, rounded, text, whole } from "./arguments.js";
 import { call, CoreObject } from "./core.js";
 import type { Answer, Finding, Reason } from "./down.js";
-import { CueRefused, QuaysideError, type Setback } from "./errors.js";
+import { CueRefused, StreamRefused, QuaysideError, type Setback } from "./errors.js";
 import { gatesToDial, mayDial } from "./hosts.js";
 import { intentOf, type Wish } from "./intent.js";
 import { dial } from "./line/dial.js";
@@ -11,7 +11,7 @@ import { readHash } from "./line/pins.js";
 import { passedTick, Programme, UNTIL_REPLACED } from "./programme.js";
 import { PUMP_EVERY_MS, startPump } from "./pump.js";
 import type { Clock, Event, QueuePlace, SessionCalls } from "./session.js";
-import { type Cue, type CueDraft, MAX_FRIENDS, type Person } from "./show.js";
+import { type Cue, type CueDraft, MAX_FRIENDS, MAX_SAMPLE_BYTES, type Person } from "./show.js";
 import { type ConnectionRole, ROLES, Switchboard } from "./switchboard.js";
 import { MS, TICKS_PER_SECOND } from "./units.js";
 import type { Input } from "./up.js";
@@ -396,6 +396,19 @@ export class Client {
     const { number, refusal } = await this.next("cueJudged", (it) => it.key === key);
     if (refusal) throw new CueRefused(refusal);
     return number;
+  }
+
+  /**
+   * Sends everyone else 1 to 256 bytes, as a performer: a pose, say. They come as `sample` updates, unless they are lost or late.
+   * One goes in each tick at most, and a newer takes the place of one that has yet to.
+   */
+  stream(data: ArrayBufferView): void {
+    if (!ArrayBuffer.isView(data)) throw new TypeError("A sample must be a typed array, or a DataView.");
+    if (data.byteLength < 1 || data.byteLength > MAX_SAMPLE_BYTES)
+      throw new RangeError(`A sample is 1 to ${MAX_SAMPLE_BYTES} bytes, and cannot be ${data.byteLength}.`);
+    const bytes = new Uint8Array(data.buffer, data.byteOffset, data.byteLength);
+    if (this.#closedBy || !this.#session.call("session_stream", micros(), bytes)) throw new StreamRefused();
+    this.#transmit();
   }
 
   /**

@@ -3,7 +3,7 @@ import type { State } from "./body.js";
 import { call } from "./core.js";
 import type { Section } from "./frame.js";
 import type { Board } from "./rules.js";
-import type { Cue, CueRefusal, Friend, Person } from "./show.js";
+import type { Cue, CueRefusal, Friend, Person, Sample } from "./show.js";
 
 /** When ticks start: `tick` does at `starts`, in microseconds since 1970 on the venue's clock. */
 export interface Terms {
@@ -125,6 +125,7 @@ export type Down =
   | { kind: "Partner"; attempt: number; serial: number; gate: number; address: string }
   | { kind: "Ready" }
   | ({ kind: "Board" } & Board)
+  | ({ kind: "Sample" } & Sample)
   | CueDown
   | WhoDown;
 

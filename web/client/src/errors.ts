@@ -71,6 +71,14 @@ export class CueRefused extends Error {
   }
 }
 
+export class StreamRefused extends Error {
+  override name = "StreamRefused";
+
+  constructor() {
+    super("Only a performer who is in the venue may stream.");
+  }
+}
+
 /** Bytes that the protocol does not allow. */
 export class Malformed extends Error {
   override name = "Malformed";

@@ -3,7 +3,7 @@ import type { Answer, Finding, Reason, Turnaway } from "./down.js";
 import type { Section } from "./frame.js";
 import type { Intent } from "./intent.js";
 import type { Board } from "./rules.js";
-import type { Cue, CueDraft, CueRefusal, Friend, Person } from "./show.js";
+import type { Cue, CueDraft, CueRefusal, Friend, Person, Sample } from "./show.js";
 import type { Input } from "./up.js";
 import type { Venue } from "./venue.js";
 import type { Showing } from "./whole-crowd.js";
@@ -43,6 +43,8 @@ export type Event =
   | { kind: "number"; id: string; player: bigint }
   /** It comes again when a friend comes or goes. */
   | { kind: "following"; friends: Friend[] }
+  /** Of a performer's stream. Each is of a later tick than that body's last, and any may be missing. */
+  | ({ kind: "sample" } & Sample)
   | { kind: "move"; address: string }
   | { kind: "left" }
   /** For a reason that another gate would share. If it was replaced or shown out, this follows its answers. */
@@ -95,6 +97,7 @@ export interface SessionCalls {
   session_act_again(now: number): Input | undefined;
   session_say(now: number, word: number): Input[];
   session_give_cue(draft: CueDraft): number | CueRefusal;
+  session_stream(now: number, bytes: Uint8Array): boolean;
   session_ask_exact(tick: number, body: number): void;
   session_ask_who(body: number): boolean;
   session_ask_number(id: string): boolean;

@@ -36,3 +36,14 @@ export interface Friend {
   player: bigint;
   body: number;
 }
+
+export const MAX_SAMPLE_BYTES = 256;
+
+/** One moment of a performer's stream, such as a pose. */
+export interface Sample {
+  body: number;
+  /** When it was made. */
+  tick: number;
+  /** They mean nothing to the venue. */
+  bytes: Uint8Array;
+}

@@ -2,7 +2,7 @@
 import { call } from "./core.js";
 import type { Stub } from "./down.js";
 import type { Intent } from "./intent.js";
-import type { CueDraft } from "./show.js";
+import type { CueDraft, Sample } from "./show.js";
 
 /** Which `Crowd` messages have come: the highest serial, and in bit `n` of `heard` the one that is `n` before it. */
 export interface Receipt {
@@ -72,6 +72,7 @@ export interface Roles {
 /** A message to a gate. */
 export type Up =
   | ShowUp
+  | ({ kind: "Sample" } & Sample)
   | ({ kind: "Hello"; version: number; attempt: number; session: bigint; ticket: string } & Purpose)
   | { kind: "Ping"; echo: bigint }
   | { kind: "Inputs"; body: number; inputs: Sent[] }

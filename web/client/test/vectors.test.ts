@@ -38,7 +38,8 @@ const hex = (bytes: Uint8Array) => Buffer.from(bytes).toString("hex");
 const inUnits = ({ radius, height }: Build) => ({ radius: radius * 65_536, height: height * 65_536 });
 
 test.each(vectors.up)("writes $name", (vector) => {
-  expect(hex(encode(vector.messages as Up[]))).toBe(vector.hex);
+  const messages = vector.messages.map((it) => ("hex" in it ? { ...it, bytes: bytes(`${it.hex}`) } : it));
+  expect(hex(encode(messages as Up[]))).toBe(vector.hex);
 });
 
 test.each(vectors.down)("reads $name", (vector) => {

@@ -57,6 +57,7 @@ static void bad_arguments_are_refused(void) {
       quayside_act(client, NULL, 0), quayside_act(client, &(QuaysideIntent){.pace = NAN}, 0),
       quayside_act(client, &(QuaysideIntent){.stance = 4}, 0), quayside_act(client, &(QuaysideIntent){.emote = 16}, 0),
       quayside_view(client, &(QuaysideViewing){.budget_kbit = 1}), quayside_follow(client, NULL, 1),
+      quayside_stream(client, (uint8_t[1]){0}, 1), quayside_sample(client, 1, NULL),
       quayside_floor_under(client, 1, 1, 0, NULL), quayside_floor_under(client, NAN, 1, 0, &(float){0}),
       quayside_zone_at(client, 1, 1, 0, 0, NULL), quayside_zone_at(client, 1, 1, NAN, 0, &(QuaysideZone){0}),
       quayside_follow(client, (uint64_t[9]){0}, 9), quayside_cue(client, NULL, 0), quayside_renew(client, NULL)};

@@ -19,8 +19,8 @@ use std::{io, thread};
 
 use quayside_transport::{Hub, Route, Transport, Trust, Waker};
 use quayside_wire::{
-    Answer, BadId, Board, Cell, Cue, CueDraft, CueNumber, CueRefusal, Finding, GridShape, Person, PlayerId,
-    Reason, SessionId, Size, Tier, Turnaway, View, Watch,
+    Answer, BadId, Board, CannotStream, Cell, Cue, CueDraft, CueNumber, CueRefusal, Finding, GridShape,
+    Person, PlayerId, Reason, Sample, SessionId, Size, Tier, Turnaway, View, Watch,
 };
 use quayside_world::{BodyId, Intent, Place, Tick, Venue};
 use tokio::sync::{oneshot, watch};
@@ -64,6 +64,8 @@ pub enum Update {
     Cue(Cue),
     /// The world has been restored or upgraded, and the cue of this number has a later tick than it had.
     CueMoved(Cue),
+    /// Of a performer's stream. Each is of a later tick than that body's last, and any may be missing.
+    Sample(Sample),
     /// Each friend with their body, if they are in the venue.
     Following(Vec<(PlayerId, Option<BodyId>)>),
 }
@@ -284,6 +286,12 @@ impl Client {
             Ok(())
         });
         async { Ok(reply.wait().await??) }
+    }
+
+    /// Sends everyone else 1 to 256 bytes, as a performer: a pose, say. They come as [`Update::Sample`], unless they are lost
+    /// or late. One goes in each tick at most, and a newer takes the place of one that has yet to.
+    pub fn stream(&self, bytes: &[u8]) -> Result<(), CannotStream> {
+        self.change(|shared| shared.session.stream(shared.origin.elapsed(), bytes))
     }
 
     /// Whose a body is: their number, role, name and look. That never changes, so keep the answer.

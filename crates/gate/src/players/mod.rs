@@ -38,7 +38,7 @@ pub use self::orphanhood::Orphanhood;
 pub use self::partnership::{Duty, Partnership};
 pub use self::player::Player;
 use self::rows::{ColdRow, EgressRow, IngressRow, Link, SessionRow};
-pub use self::sight::ShownBodies;
+pub use self::sight::{ShownBodies, StreamCursor};
 pub use self::viewer::Viewer;
 use crate::outgoing::{ConnectionId, SeatAttempt};
 use crate::prefetch::prefetch;

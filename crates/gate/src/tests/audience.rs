@@ -43,6 +43,8 @@ pub struct Seen {
     /// In frames, keys, deltas, and bends with the fine layer.
     pub bytes: [usize; 4],
     pub grid_runs: usize,
+    /// Each with when it came.
+    pub samples: Vec<(quayside_wire::Sample, Time)>,
     /// How many blocks each venue had.
     pub venues: Vec<usize>,
     /// When each input was given, and how long its answer took.
@@ -173,6 +175,9 @@ impl Viewer {
             let _ = self.session.receive(uptime(now), &packet, |event| {
                 if let Event::Venue(venue) = &event {
                     self.seen.venues.push(venue.blocks.len());
+                }
+                if let Event::Sample(sample) = &event {
+                    self.seen.samples.push((sample.owned(), now));
                 }
                 if let Event::Answered { input, .. } = &event {
                     self.seen.inputs.entry(input.number).and_modify(|it| it.1 = Some(now.since(it.0)));

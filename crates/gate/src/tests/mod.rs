@@ -25,6 +25,7 @@ mod sizes;
 mod spectators;
 mod staleness;
 mod standing_in;
+mod streams;
 mod threads;
 mod whole_crowd;
 mod worst_frame;

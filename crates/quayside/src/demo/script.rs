@@ -129,14 +129,16 @@ impl Script {
         let walk = |to| format!("do = 'walk', to = {:?}, speed = 1", self.stage.point(to));
         // Outward, which leaves room for a visitor at the microphone.
         let stray = home[0] + [1.0, 2.5][nth % 2] * if home[0] > 0.0 { 1.0 } else { -1.0 };
-        match look {
+        let steps = match look {
             "drums" | "keys" => Vec::new(),
             _ => vec![
                 ([8.0, 12.0], walk([stray, home[1]])),
                 (song.chorus(), format!("do = 'jump', bpm = {}", song.bpm)),
                 ([53.0, 58.0], walk([home[0], home[1]])),
             ],
-        }
+        };
+        let poses = format!("do = 'stream', hz = 15, bytes = 16, bpm = {}", song.bpm);
+        [steps, vec![([0.0, SONG_S.into()], poses)]].concat()
     }
 }
 

@@ -32,16 +32,20 @@ fn said(output: Output) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
-async fn join(up: &Up, ticket: &str) -> (Client, BodyId) {
-    let (ticket, trust) = (said(run(up, "ticket", ticket)), gate::trust(&up.config).unwrap());
-    let gates = Vec::from_iter(up.config.gates().map(|(_, address)| address));
-    let mut client = loop {
-        match Client::join(&gates, &trust, ticket.trim()).await {
+async fn join_at(gates: &[&str], trust: &quayside_client::transport::Trust, ticket: &str) -> Client {
+    loop {
+        match Client::join(gates, trust, ticket.trim()).await {
             // A busy computer may shut the doors for a while.
             Err(Error::TurnedAway { retry_after, .. }) => tokio::time::sleep(retry_after).await,
             joined => break joined.unwrap(),
         }
-    };
+    }
+}
+
+async fn join(up: &Up, ticket: &str) -> (Client, BodyId) {
+    let (ticket, trust) = (said(run(up, "ticket", ticket)), gate::trust(&up.config).unwrap());
+    let gates = Vec::from_iter(up.config.gates().map(|(_, address)| address));
+    let mut client = join_at(&gates, &trust, &ticket).await;
     let body =
         next(&mut client, |it| if let Update::Connected { body, .. } = it { Some(body) } else { None }).await;
     (client, body)
@@ -197,10 +201,14 @@ fn a_tickets_pass_lands_its_holder_in_their_zone_and_is_theirs_until_they_join_w
     venue.zones.insert("lounge".into(), Zone { passes: 0b10, ..Zone::stage(lounge) });
     std::fs::write(folder.path().join("venue.toml"), venue.to_toml()).unwrap();
     let whereabouts = async |(client, body): &mut (Client, BodyId)| loop {
-        let is_final = |it| {
-            if let Update::Scene { tick, tier: Tier::Final { .. }, .. } = it { Some(tick) } else { None }
-        };
-        let tick = next(client, is_final).await;
+        // Scenes come faster than questions are answered, so those that have piled up are passed over.
+        let (asked, mut tick) = (std::time::Instant::now(), Default::default());
+        while client.start_of(tick).is_none_or(|start| start < asked) {
+            let is_final = |it| {
+                if let Update::Scene { tick, tier: Tier::Final { .. }, .. } = it { Some(tick) } else { None }
+            };
+            tick = next(client, is_final).await;
+        }
         if let Finding::Found(_, state) = client.exact(tick, *body).await.unwrap() {
             break (lounge.contains(state.place()), state.ticket_passes().bits());
         }
@@ -227,5 +235,30 @@ fn a_tickets_pass_lands_its_holder_in_their_zone_and_is_theirs_until_they_join_w
         }
         let mut fan = join(up, "--player 2 --zone pit").await;
         assert_eq!(whereabouts(&mut fan).await, (false, 0));
+    });
+}
+
+#[test]
+fn a_performers_stream_reaches_a_fan_and_a_spectator_at_each_gate() {
+    let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
+    with_up(folder.path(), async |up| {
+        let (singer, body) = join(up, "--player 1 --role performer --zone stage").await;
+        let trust = gate::trust(&up.config).unwrap();
+        assert!(up.config.gates().count() > 1);
+        for (nth, (_, gate)) in up.config.gates().enumerate() {
+            for (player, role) in [(10 + nth, "fan"), (20 + nth, "spectator")] {
+                let ticket = said(run(up, "ticket", &format!("--player {player} --role {role}")));
+                let mut viewer = join_at(&[gate], &trust, &ticket).await;
+                assert_eq!(viewer.stream(&[1]), Err(quayside_wire::CannotStream::NotAllowed));
+                let sample = loop {
+                    singer.stream(&[player as u8; 256]).unwrap();
+                    match viewer.next().await.unwrap() {
+                        Update::Sample(sample) if sample.bytes[0] == player as u8 => break sample,
+                        _ => {}
+                    }
+                };
+                assert_eq!((sample.body, &*sample.bytes), (body, &[player as u8; 256][..]));
+            }
+        }
     });
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quayside_world::Place;
 use serde::{Deserialize, Serialize};
 
-use crate::scenario::{Abuse, Action, Cue, Deed, Line, Movement, Way};
+use crate::scenario::{Abuse, Action, Cue, Deed, Line, Movement, Stream, Way};
 
 /// What the cues that hold add up to. Of two of a kind the later counts, but lags add up.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,6 +17,7 @@ pub struct Directions {
     pub jump_bpm: Option<f64>,
     pub shoves_per_s: f64,
     pub surf_to: Option<Place>,
+    pub stream: Option<Stream>,
     pub inputs_per_s: Option<f64>,
     pub up: Lag,
     pub down: Lag,
@@ -39,6 +40,7 @@ impl Directions {
             jump_bpm: None,
             shoves_per_s: 0.0,
             surf_to: None,
+            stream: None,
             inputs_per_s: None,
             up: Lag::default(),
             down: Lag::default(),
@@ -59,6 +61,7 @@ impl Directions {
             Deed::Act(Action::Jump { bpm }) => self.jump_bpm = Some(bpm),
             Deed::Act(Action::Shove { per_s }) => self.shoves_per_s = per_s,
             Deed::Act(Action::Surf { to }) => self.surf_to = Some(to),
+            Deed::Act(Action::Stream(stream)) => self.stream = Some(stream),
             Deed::Act(Action::Say { .. }) => {}
             Deed::Line(Line::Rate { inputs_per_s }) => self.inputs_per_s = Some(inputs_per_s),
             Deed::Line(Line::Lag { add, loss, way }) => {

@@ -11,6 +11,7 @@
 mod abuse;
 mod behaviour;
 mod cues;
+mod dance;
 mod dry_run;
 mod exchange;
 mod group;

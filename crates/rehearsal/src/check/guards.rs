@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use quayside_wire::Time;
+use quayside_world::{TICKS_PER_SECOND, Tick};
 
 use super::faults::Troubles;
 use super::finality::Passage;
@@ -88,7 +89,16 @@ pub fn were_waived_throughout(evidence: &Evidence, troubles: &Troubles) -> bool 
 /// Nothing is waived.
 pub fn show(evidence: &Evidence, Walk { programme, calendar, bans, .. }: &Walk) -> Show {
     let all = Period::new(evidence, Spans::default());
+    let seconds = evidence.record.show.seconds.iter().filter(|(second, _)| {
+        let [start, end] = [0, 1].map(|nth| calendar.start_of(Tick((*second + nth) * TICKS_PER_SECOND)));
+        all.has_all(start..end)
+    });
+    let (shown, owed) = seconds.fold((0, 0), |(shown, owed), (_, it)| {
+        (shown + it.samples_shown, owed + it.samples_made * it.players)
+    });
     Show {
+        stream_age_ms: (&all.bots.stream_age_ms).into(),
+        stream_shown_share: (owed > 0).then(|| (shown as f64 / owed as f64).min(1.0)),
         performers_shown_share: programme
             .shown(evidence, calendar, |span| all.has_all(span))
             .performers_least,

@@ -53,6 +53,10 @@ pub struct Second {
     /// How late the bots did what was due.
     pub behind_script_ms: Samples,
     /// From the kernel's stamp on a packet to its reading. This and the next three are of everyone, abusers and spectators too.
+    /// Of performers' samples, beyond both lines' delays.
+    #[serde(default)]
+    pub stream_age_ms: Samples,
+    /// From the kernel's stamp on a packet to its reading. This and the next two are of everyone, abusers and spectators too.
     pub read_delay_ms: Samples,
     /// How late a packet went onto the socket of a connection that another machine relays.
     #[serde(default)]
@@ -111,6 +115,7 @@ impl Second {
         self.final_views += other.final_views;
         self.venue_clock_ahead_micros = self.venue_clock_ahead_micros.max(other.venue_clock_ahead_micros);
         self.behind_script_ms.join(&other.behind_script_ms);
+        self.stream_age_ms.join(&other.stream_age_ms);
         self.read_delay_ms.join(&other.read_delay_ms);
         self.relay_delay_ms.join(&other.relay_delay_ms);
         self.micros_present += other.micros_present;

@@ -27,6 +27,11 @@ pub struct Audience {
     /// Over all players' friends who had bodies: how many there were, and how they were seen.
     pub friendships: u64,
     pub friends: Seen,
+    /// Of performers' streams: how many were made in it by anybody, and how many of those came to these players.
+    #[serde(default)]
+    pub samples_made: u64,
+    #[serde(default)]
+    pub samples_shown: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -68,6 +73,8 @@ impl ShowRecord {
             let ours = self.seconds.entry(second).or_default();
             (ours.players, ours.friendships) =
                 (ours.players + theirs.players, ours.friendships + theirs.friendships);
+            ours.samples_made += theirs.samples_made;
+            ours.samples_shown += theirs.samples_shown;
             ours.friends.add(theirs.friends);
             theirs
                 .performers

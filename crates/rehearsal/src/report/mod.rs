@@ -138,6 +138,10 @@ pub struct Show {
     /// Over all players and cues.
     pub cues_missed: Option<u64>,
     pub ban_ms: Spread,
+    /// From a performer's making a sample to a player's getting it, beyond both lines' delays.
+    pub stream_age_ms: Spread,
+    /// Over all samples and players.
+    pub stream_shown_share: Option<f64>,
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_world::{Bounds, Place, Venue};
+use quayside_world::{Bounds, Place, PlayerRole, Venue};
 use serde::{Deserialize, Serialize};
 
 use super::crowd::{MAX_INPUTS_PER_S, rate};
@@ -45,6 +45,21 @@ pub enum Action {
     Shove { per_s: f64 },
     Surf { to: Place },
     Say { word: u16 },
+    Stream(Stream),
+}
+
+/// A performer's poses.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stream {
+    pub hz: f64,
+    pub bytes: usize,
+    /// Of the dance that they show.
+    pub bpm: f64,
+}
+
+impl Stream {
+    /// A pose, and the time at which it was made.
+    pub const LEAST_BYTES: usize = 10;
 }
 
 /// Something that happens to a player's connection.
@@ -120,13 +135,14 @@ struct Keys<'a> {
     table: Table<'a>,
     venue: &'a Venue,
     spawn: Bounds,
+    role: PlayerRole,
     lasts: Option<Duration>,
 }
 
 /// The keys that one `do` adds to those of every cue, and how to read them.
 type Kind = (&'static [&'static str], fn(&Keys) -> Result<Deed>);
 
-const KINDS: [(&str, Kind); 18] = [
+const KINDS: [(&str, Kind); 19] = [
     ("idle", (&[], |_| Ok(Deed::Move(Movement::Idle)))),
     ("wander", (&["area"], |keys| Ok(Deed::Move(Movement::Wander { area: keys.area()? })))),
     ("walk", (&["to", "floor", "speed"], walk)),
@@ -143,6 +159,7 @@ const KINDS: [(&str, Kind); 18] = [
             Ok(Deed::Act(Action::Say { word: keys.table.need("word")?.whole(1..=u16::MAX)? }))
         }),
     ),
+    ("stream", (&["hz", "bytes", "bpm"], stream)),
     ("rate", (&["inputs_per_s"], new_rate)),
     ("lag", (&["add_ms", "loss", "way"], lag)),
     ("stall", (&[], |_| Ok(Deed::Line(Line::Stall)))),
@@ -153,7 +170,7 @@ const KINDS: [(&str, Kind); 18] = [
 ];
 
 impl Cue {
-    pub(super) fn read(field: Field, venue: &Venue, spawn: Bounds) -> Result<Cue> {
+    pub(super) fn read(field: Field, venue: &Venue, spawn: Bounds, role: PlayerRole) -> Result<Cue> {
         let table = field.table()?;
         let (own_keys, deed) = table.need("do")?.one_of(&KINDS)?;
         table.allow(&[&["at_s", "do", "share", "within", "for_s"], own_keys].concat())?;
@@ -163,7 +180,7 @@ impl Cue {
             lasts,
             share: table.read("share", Field::share)?.unwrap_or(1.0),
             within: table.read("within", |within| within.area(venue))?,
-            deed: deed(&Keys { table, venue, spawn, lasts })?,
+            deed: deed(&Keys { table, venue, spawn, role, lasts })?,
         })
     }
 }
@@ -202,6 +219,19 @@ fn jump(keys: &Keys) -> Result<Deed> {
 
 fn shove(keys: &Keys) -> Result<Deed> {
     Ok(Deed::Act(Action::Shove { per_s: rate(keys.table.need("per_s")?)? }))
+}
+
+fn stream(keys: &Keys) -> Result<Deed> {
+    if keys.role != PlayerRole::Performer {
+        return Err(keys.table.need("do")?.error("only a crowd whose `role` is \"performer\" can stream"));
+    }
+    let hz = keys.table.need("hz")?.number(0.001..=quayside_world::TICKS_PER_SECOND as f64)?;
+    let bytes = keys
+        .table
+        .need("bytes")?
+        .whole(Stream::LEAST_BYTES as u32..=quayside_wire::MAX_SAMPLE_BYTES as u32)?;
+    let bpm = keys.table.read("bpm", |bpm| bpm.number(0.0..=1000.0))?.unwrap_or(120.0);
+    Ok(Deed::Act(Action::Stream(Stream { hz, bytes: bytes as usize, bpm })))
 }
 
 fn new_rate(keys: &Keys) -> Result<Deed> {

@@ -19,7 +19,7 @@ use quayside_world::Venue;
 
 pub use call::{Call, Request};
 pub use crowd::{Crowd, Link, MAX_INPUTS_PER_S};
-pub use cue::{Abuse, Action, Cue, Deed, Line, Movement, Way};
+pub use cue::{Abuse, Action, Cue, Deed, Line, Movement, Stream, Way};
 pub use fault::{Fault, Harm, Pick, Target, Thread};
 pub use reader::ScenarioError;
 use reader::{Field, Result, Source};

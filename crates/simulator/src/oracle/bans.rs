@@ -136,9 +136,13 @@ impl Bans {
 pub fn serves(packet: &[u8]) -> bool {
     let mut messages = envelopes(packet).flatten().filter_map(|envelope| Down::decode(envelope).ok()?);
     messages.any(|message| match message {
-        Down::Welcome(_) | Down::Ready | Down::Frame(_) | Down::Crowd(_) | Down::Who(_) | Down::Board(_) => {
-            true
-        }
+        Down::Welcome(_)
+        | Down::Ready
+        | Down::Frame(_)
+        | Down::Crowd(_)
+        | Down::Who(_)
+        | Down::Board(_)
+        | Down::Sample(_) => true,
         Down::Cue(cue) => matches!(cue, CueDown::Cues { .. }),
         Down::Exact { finding, .. } => matches!(finding, Finding::Found(..)),
         _ => false,

@@ -2,7 +2,18 @@ import { badgeIn, buildOf, GROWN, type LiveView } from "quayside-client";
 import { chance, closing, turnToward } from "../maths.js";
 
 /** What arms do. The first five are also the emotes, and the figure's shader knows them by these numbers. */
-export const Gesture = { none: 0, cheer: 1, wave: 2, clap: 3, fist: 4, light: 5, guitar: 6, drums: 7 };
+export const Gesture = {
+  none: 0,
+  cheer: 1,
+  wave: 2,
+  clap: 3,
+  fist: 4,
+  light: 5,
+  guitar: 6,
+  drums: 7,
+  /** From here on, one for each of those who stream their poses. */
+  streamed: 8,
+};
 const EMOTES = 5;
 
 /** The numbers that are kept of each person, in the order in which the shaders read them. */

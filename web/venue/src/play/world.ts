@@ -13,6 +13,7 @@ import {
 } from "quayside-client";
 import { closing, mix } from "../maths.js";
 import type { News } from "../net/link.js";
+import { Dancers } from "./dancers.js";
 import type { Directory } from "./directory.js";
 import { FarCrowd, type Focus } from "./far-crowd.js";
 import { Games, type GamesState } from "./games.js";
@@ -47,6 +48,7 @@ export class World {
   games = new Games();
   readonly surf = new Surf();
   readonly show = new Show();
+  readonly dancers = new Dancers();
   readonly people = new People();
   readonly view = new LiveView();
   neighbours = new Neighbours();
@@ -88,6 +90,7 @@ export class World {
     if (news.kind === "frame") news.sections.forEach((section) => this.#see(section));
     if (news.kind === "crowd") this.farCrowd.add(news.showing);
     else this.view.hear(news as Update, now);
+    if (news.kind === "sample") this.dancers.hear(news, now);
     if (news.kind === "board") this.games.hear(news.board);
     if (news.kind === "frame") this.#passed = passedTick(news.sections) || this.#passed;
     if (news.kind === "cue") this.show.add(news.cue, now, this.#passed);
@@ -122,6 +125,7 @@ export class World {
       closing(seconds, 2),
     );
     this.balls = this.games.balls(now - this.#wayDownTicks);
+    this.dancers.advance(seconds);
     people.begin(seconds, beat, this.liveliness);
     const sinceBeat = song && ((beat % 1) * 60 * TICKS_PER_SECOND) / song.bpm;
     view.draw(now, this.crowdDelayFor(roundTripMs), sinceBeat);
@@ -130,7 +134,8 @@ export class World {
     neighbours.show(view, people, seconds, {
       surfers: me && me.pose & Pose.surfing ? [me] : [],
       habitOfPerformer: (body) =>
-        song ? (PLAYING.get(this.directory.who(body)?.look ?? "") ?? Gesture.fist) : Gesture.none,
+        this.dancers.gestureOf(body, now) ??
+        (song ? (PLAYING.get(this.directory.who(body)?.look ?? "") ?? Gesture.fist) : Gesture.none),
     });
     if (this.stage) farCrowd.show(people, focus, this.stage);
     return moment;

@@ -11,6 +11,7 @@ import {
   MeshBasicMaterial,
   PlaneGeometry,
 } from "three";
+import { Dancers } from "../play/dancers.js";
 import { Column, Gesture, MOST_PEOPLE, type People, ROW } from "../play/people.js";
 import type { World } from "../play/world.js";
 import { coarseFigure, fineFigure } from "./figure.js";
@@ -25,6 +26,7 @@ const REACH = 1.4;
 /** Everybody, in one draw call for each level of detail; and the player, who shows through all of them. */
 export class Crowd extends Group {
   readonly #levels: Instances[];
+  readonly #arms = new Dancers().arms;
   readonly #own: Instances[];
   readonly #marker = new Mesh(
     new ConeGeometry(0.075, 0.15, 4).rotateX(-Math.PI / 2),
@@ -34,7 +36,7 @@ export class Crowd extends Group {
   constructor(lighting: Lighting) {
     super();
     const figure = (shader: string, parameters = {}) =>
-      lighting.material(`looks.glsl ${shader}`, shader, { liveliness: 0 }, parameters);
+      lighting.material(`looks.glsl ${shader}`, shader, { liveliness: 0, arms: this.#arms }, parameters);
     this.#levels = [
       new Instances(fineFigure(), figure("figure"), MOST.fine, COLUMNS),
       new Instances(coarseFigure(), figure("figure"), MOST.coarse, COLUMNS),
@@ -63,7 +65,8 @@ export class Crowd extends Group {
     return this.#levels.map((it) => it.geometry.instanceCount);
   }
 
-  pose({ people, farCrowd, me, liveliness }: World, camera: Camera, fineWithin: number): void {
+  pose({ people, farCrowd, me, liveliness, dancers }: World, camera: Camera, fineWithin: number): void {
+    this.#arms.set(dancers.arms);
     const own = me && people.rowOf(me.body);
     this.#own.forEach((it) => it.fill(own ? [own] : [], (row) => [...row]));
     this.#marker.visible = own !== undefined;

@@ -151,6 +151,7 @@ fn name(event: &Event) -> String {
         Event::Person { .. } => " person".into(),
         Event::WhoUnanswered { .. } => " whoUnanswered".into(),
         Event::Number { .. } => " number".into(),
+        Event::Sample(_) => " sample".into(),
         Event::Following(_) => " following".into(),
         _ => String::new(),
     }

@@ -10,7 +10,7 @@ use crate::bots::group::GroupState;
 use crate::bots::link::EmulatedLink;
 use crate::bots::switchboard::Switchboard;
 use crate::bots::watch::{Lead, Witness};
-use crate::bots::{Performance, abuse};
+use crate::bots::{Performance, abuse, dance};
 use crate::record::{Band, Exact, Outcome};
 use crate::scenario::{Abuse, Deed, Line};
 
@@ -60,7 +60,24 @@ impl Player {
             }
             self.act(now, intent, group_state);
         }
+        self.stream(now, moment.since(start), group_state);
         self.sample(now, group_state);
+    }
+
+    fn stream(&mut self, now: Time, since_start: Duration, group_state: &mut GroupState) {
+        let Some(stream) = self.behaviour.directions().stream.filter(|_| self.fed.is_none()) else { return };
+        // A whole count of ticks, so that the gaps are even.
+        let ticks = (since_start.as_secs_f64() * TICKS_PER_SECOND as f64).round();
+        let made_by = |ticks: f64| (ticks * stream.hz / TICKS_PER_SECOND as f64).floor();
+        if made_by(ticks) > made_by(ticks - 1.0) {
+            let look = &group_state.performance.scenario.crowds[self.crowd].look;
+            let bytes = dance::sample(stream, look, since_start, now + self.link.up.delay());
+            if let (Ok(()), Some(tick)) =
+                (self.session.stream(uptime(now), &bytes), self.session.tick(uptime(now)))
+            {
+                self.attention.iter_mut().for_each(|it| it.note_streamed(tick, &mut group_state.watch));
+            }
+        }
     }
 
     /// Every few seconds a spectator's camera cuts to another place in their crowd's area.

@@ -184,6 +184,10 @@ impl Player {
                 }
                 continue;
             }
+            if let Some(sample) = Down::sample(envelope) {
+                self.attention.iter_mut().for_each(|it| it.sample(arrived, sample, &mut group_state.watch));
+                continue;
+            }
             if let Some(crowd) = Down::crowd(envelope) {
                 let crowd = if self.crowd_drawer.is_some() { crowd } else { crowd.emptied() };
                 Down::Crowd(crowd).encode(connection_seat.seat, &mut group_state.packet);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::{Cue, Frame, Scene, Tier, Time};
+use quayside_wire::{Cue, Frame, Sample, Scene, Tier, Time};
 use quayside_world::{Body, BodyId, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,8 @@ pub struct Attention {
     sightings: Vec<Sighting>,
     /// Each with when the player was told their body.
     friends: Vec<(BodyId, Time)>,
+    /// How many samples of streams they have had, or made, for each second from that one on.
+    samples: [u16; 3],
     listener: Listener,
 }
 
@@ -62,6 +64,23 @@ impl Attention {
         }
     }
 
+    pub fn sample(&mut self, arrived: Time, sample: Sample<&[u8]>, watch: &mut Watch) {
+        self.count_sample(sample.tick);
+        if let Some(age) = crate::bots::dance::age(sample.bytes, arrived) {
+            watch.samplers.stream_age_ms.record(super::millis(age));
+        }
+    }
+
+    pub fn note_streamed(&mut self, tick: Tick, watch: &mut Watch) {
+        self.count_sample(tick);
+        watch.show.seconds.entry(tick.0 / TICKS_PER_SECOND).or_default().samples_made += 1;
+    }
+
+    fn count_sample(&mut self, tick: Tick) {
+        let nth = (tick.0 / TICKS_PER_SECOND).wrapping_sub(self.second) as usize;
+        self.samples.get_mut(nth).into_iter().for_each(|count| *count = count.saturating_add(1));
+    }
+
     pub fn follow(&mut self, now: Time, bodies: impl Iterator<Item = BodyId>) {
         let known = |body| self.friends.iter().copied().find(|&(friend, _)| friend == body);
         self.friends = bodies.map(|body| known(body).unwrap_or((body, now))).collect();
@@ -84,7 +103,7 @@ impl Attention {
         let due = (schedule.tick_at(now) - COUNTED_AFTER).0 / TICKS_PER_SECOND;
         // After a wait for the log, the same seconds come again.
         if due + 1 < self.second || due > self.second + 60 {
-            (self.second, self.sightings) = (due + 1, Vec::new());
+            (self.second, self.sightings, self.samples) = (due + 1, Vec::new(), [0; 3]);
         }
         while self.second < due {
             self.count_second(watch);
@@ -100,6 +119,7 @@ impl Attention {
         if self.attending_since.is_some_and(|since| since + TO_ARRIVE <= began) {
             let audience = watch.show.seconds.entry(self.second).or_default();
             audience.players += 1;
+            audience.samples_shown += u64::from(self.samples[0]);
             for sighting in self.sightings.iter().filter(|it| it.is_performer) {
                 audience.performers.entry(sighting.body).or_default().add(seen(sighting));
             }
@@ -111,6 +131,7 @@ impl Attention {
             }
         }
         self.second += 1;
+        self.samples = [self.samples[1], self.samples[2], 0];
         self.sightings.iter_mut().for_each(|it| it.ticks >>= TICKS_PER_SECOND);
         self.sightings.retain(|it| it.ticks != 0);
     }

@@ -70,6 +70,7 @@ struct Samplers {
     behind_script_ms: Sampler,
     read_delay_ms: Sampler,
     relay_delay_ms: Sampler,
+    stream_age_ms: Sampler,
 }
 
 #[derive(Debug)]
@@ -242,6 +243,7 @@ impl Watch {
             behind_script_ms: samplers.behind_script_ms.take(),
             read_delay_ms: samplers.read_delay_ms.take(),
             relay_delay_ms: samplers.relay_delay_ms.take(),
+            stream_age_ms: samplers.stream_age_ms.take(),
             ..std::mem::take(&mut self.counts)
         };
         let mut record = self.record_writer.record();

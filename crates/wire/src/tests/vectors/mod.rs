@@ -145,6 +145,9 @@ fn up(message: Up) -> Value {
         Up::FramesHeard(it) => {
             json!({ "kind": "FramesHeard", "attempt": it.attempt, "newest": it.newest, "own": it.own, "farther": it.farther })
         }
+        Up::Sample(it) => {
+            json!({ "kind": "Sample", "body": it.body, "tick": wide(it.tick.0), "hex": hex(it.bytes) })
+        }
         Up::Missed(it) => {
             let lacks = match it.lacks {
                 [word, 0, 0, 0] => word.to_string(),
@@ -225,6 +228,9 @@ fn down(message: Down, frames: &mut FrameReader) -> Value {
         Down::Partner(it) => json!({
             "kind": "Partner", "attempt": it.attempt, "serial": it.serial, "gate": it.gate, "address": it.address,
         }),
+        Down::Sample(it) => {
+            json!({ "kind": "Sample", "body": it.body, "tick": wide(it.tick.0), "hex": hex(it.bytes) })
+        }
         Down::Board(it) => {
             json!({ "kind": "Board", "tick": wide(it.tick.0), "module": format!("{:016x}", it.module), "hex": hex(&it.padded()) })
         }

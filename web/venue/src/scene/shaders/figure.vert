@@ -1,5 +1,6 @@
 // A jointed figure. It stands at the origin and faces +y. `figure.ts` builds it and numbers its parts.
 attribute vec3 part; // limb, side, paint
+uniform vec3 arms[32]; // the left and the right of each who streams their pose
 varying vec3 vAt, vNormal, vAlbedo, vLight;
 varying vec3 vShown; // how much of it shows, whether it is the player, height above the floor
 
@@ -25,6 +26,7 @@ void bend(vec3 joint, float forward, float outward) {
 // The shoulder forward and outward, and the elbow. `leads` is whether this is the arm that is used alone.
 vec3 gesture(int which, bool leads, float side, float time) {
   float thump = cos(2.0 * PI * time), sway = sin(0.5 * PI * time);
+  if (which >= 8) return arms[2 * (which - 8) + int(side > 0.0)];
   if (which == 1) return vec3(2.65 + 0.12 * thump, -0.35, 0.35 - 0.15 * thump);
   if (which == 2) return vec3(2.8, -0.2 + 0.38 * sway * side, 0.25);
   if (which == 3) return vec3(2.5, 0.12 + 0.2 * thump, 0.55);

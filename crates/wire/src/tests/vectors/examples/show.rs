@@ -17,8 +17,11 @@ fn song() -> CueDraft {
     CueDraft { tick: TICK, lasts: 5400, elapsed: 30, topic: "song".into(), data: r#"{"bpm":128}"#.into() }
 }
 
-pub fn up() -> [(&'static str, Up<'static>); 5] {
+const SAMPLE: crate::Sample<&[u8]> = crate::Sample { body: BODY, tick: TICK, bytes: &[0, 127, 255] };
+
+pub fn up() -> [(&'static str, Up<'static>); 6] {
     [
+        ("a sample of one's own stream", Up::Sample(SAMPLE)),
         ("cues heard", Up::Cue(CueUp::Heard(CueNumber(12)))),
         (
             "a performer's cue",
@@ -30,7 +33,7 @@ pub fn up() -> [(&'static str, Up<'static>); 5] {
     ]
 }
 
-pub fn down() -> [(&'static str, Down<'static>); 8] {
+pub fn down() -> [(&'static str, Down<'static>); 9] {
     let jump = CueDraft { tick: TICK + 60, topic: "jump".into(), ..CueDraft::default() };
     let cues = vec![
         Cue { number: CueNumber(10), by: None, says: song() },
@@ -46,6 +49,7 @@ pub fn down() -> [(&'static str, Down<'static>); 8] {
         ("cues with their places", page(vec![ListPlace(73_728_005), ListPlace::NONE])),
         ("a cue taken", Down::Cue(CueDown::Verdict { key: KEY, verdict: Ok(CueNumber(12)) })),
         ("a cue refused", Down::Cue(CueDown::Verdict { key: KEY, verdict: Err(CueRefusal::TooLate) })),
+        ("a sample of a stream", Down::Sample(SAMPLE)),
         ("people", Down::Who(WhoDown::People(people))),
         ("following", Down::Who(WhoDown::Following(vec![(FRIEND, Some(BODY)), (PlayerId(0), None)]))),
         ("an id's number", Down::Who(WhoDown::Number("auth0|zoë".parse().unwrap(), FRIEND))),

@@ -1,0 +1,152 @@
+//! Performers' streams, from any gate's player to every gate's. See `docs/streams.md`, and `journal/bytes-from-a-body.md`.
+//!
+//! A frontend hands a sample to its backend, whose [`StreamRelay`] sends it to every gate. Each frontend keeps the newest of each
+//! body in its [`Streams`], and puts that in the packet of each player's next frame. While nobody streams, nothing here runs.
+
+mod relay;
+
+use std::time::Duration;
+
+use quayside_cluster::token_bucket::TokenBucket;
+use quayside_wire::{
+    CrowdWriter, Down, MAX_DATAGRAM, MAX_LEAD_TICKS, MAX_PERFORMERS, Record, Sample, Seat, Time,
+};
+use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
+
+pub use self::relay::StreamRelay;
+use crate::outgoing::Outgoing;
+use crate::players::{Player, StreamCursor};
+
+/// Bytes a second for all streams together, headers included: a quarter of a full budget. The whole crowd needs the rest.
+type Allowance = TokenBucket<9_375, { MAX_DATAGRAM as u64 }>;
+/// A sample that has not gone to a player so long after it came never does.
+const LATE_AFTER: Duration = Duration::from_millis(200);
+/// One that has taken longer than this to come was held up on its way, and later ones are behind it.
+const MOST_TICKS_ON_THE_WAY: u64 = TICKS_PER_SECOND;
+
+const _: () = assert!(MAX_PERFORMERS <= u16::BITS as usize, "a cursor has a bit for each");
+
+/// One frontend's copy of every stream.
+#[derive(Debug, Default)]
+pub struct Streams {
+    /// A stream keeps its place while it lasts, as players' cursors go by that.
+    places: Vec<Option<Stream>>,
+    round: u8,
+    allowance: Allowance,
+    /// Which stream is first to be given what there is of that.
+    turn: usize,
+    /// This thread's own performers' samples, until the backend is given them.
+    pub made: Vec<Sample>,
+}
+
+#[derive(Debug)]
+struct Stream {
+    body: BodyId,
+    /// The tick of the newest sample, and when that came.
+    newest: (Tick, Time),
+    /// That sample, until a round takes it up.
+    waiting: Option<Sample>,
+    on_air: Option<OnAir>,
+}
+
+#[derive(Debug)]
+struct OnAir {
+    sample: Sample,
+    message_bytes: usize,
+    came: Time,
+    /// The first to have had it.
+    round: u8,
+}
+
+impl Streams {
+    /// Takes a sample from a player's own seat.
+    pub fn hear_player(&mut self, now: Time, present: Tick, sample: Sample<&[u8]>, performers: &[Record]) {
+        let sample = sample.owned();
+        if self.hear(now, present, &sample, performers) {
+            self.made.push(sample);
+        }
+    }
+
+    /// Returns whether the sample is news. Only those whom everyone is shown have streams, and ticks must rise, so no
+    /// sender can draw more than one sample a tick.
+    pub fn hear(&mut self, now: Time, present: Tick, sample: &Sample, performers: &[Record]) -> bool {
+        let is_timely = (present - MOST_TICKS_ON_THE_WAY..=present + MAX_LEAD_TICKS).contains(&sample.tick);
+        if !is_timely || !performers.iter().any(|it| it.body() == sample.body) {
+            return false;
+        }
+        self.places.resize_with(MAX_PERFORMERS, || None);
+        let own = self.places.iter().position(|it| it.as_ref().is_some_and(|it| it.body == sample.body));
+        let Some(place) = own.or_else(|| self.places.iter().position(Option::is_none)) else { return false };
+        let new = Stream { body: sample.body, newest: Default::default(), waiting: None, on_air: None };
+        let stream = self.places[place].get_or_insert(new);
+        let is_news = sample.tick > stream.newest.0;
+        if is_news {
+            (stream.newest, stream.waiting) = ((sample.tick, now), Some(sample.clone()));
+        }
+        is_news
+    }
+
+    /// Puts on air what has come since the last round, as far as the allowance goes, and forgets what is late.
+    pub fn begin_round(&mut self, now: Time) {
+        self.round = self.round.wrapping_add(1);
+        let (first, count, mut message) = (self.turn, self.places.len(), Vec::new());
+        for place in (first..first + count).map(|place| place % count) {
+            let slot = &mut self.places[place];
+            // Its last tick is remembered for as long as a repeat of that would be timely.
+            slot.take_if(|it| now > it.newest.1 + Duration::from_secs(2));
+            let Some(Stream { newest: (_, came), waiting, on_air, .. }) = slot else { continue };
+            on_air.take_if(|it| now > it.came + LATE_AFTER);
+            waiting.take_if(|_| now > *came + LATE_AFTER);
+            // It may run into debt, or short samples would keep a long one out.
+            if let Some(sample) = waiting.take_if(|_| self.allowance.left(now) > 0) {
+                message.clear();
+                Down::Sample(sample.borrowed()).encode(Seat(0), &mut message);
+                self.allowance.spend(now, message.len());
+                *on_air =
+                    Some(OnAir { sample, message_bytes: message.len(), came: *came, round: self.round });
+                self.turn = (place + 1) % count;
+            }
+        }
+        while self.places.pop_if(|place| place.is_none()).is_some() {}
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
+    /// Adds what the player has yet to be sent to the packet that their frame has ended, which holds `in_packet` bytes. It takes only
+    /// room that would be left over at their next frame, and the streams take turns at that. Returns what the packet then holds.
+    pub fn offer(
+        &self,
+        player: &mut Player,
+        (now, next_frame): (Time, Duration),
+        in_packet: usize,
+        outgoing: &mut Outgoing,
+    ) -> usize {
+        let StreamCursor { round, mut owed, turn: first } = player.sight.streams;
+        let (missed, count) = (self.round.wrapping_sub(round), self.places.len());
+        let room = player.traffic.left_over(now, next_frame).min(MAX_DATAGRAM.saturating_sub(in_packet));
+        // The whole crowd's message follows, even if it is empty: its receipts measure the line.
+        let (room, mut bytes, mut turn) = (room.saturating_sub(CrowdWriter::EMPTY_BYTES), 0, None);
+        for place in (0..count).map(|nth| (usize::from(first) + nth) % count) {
+            let (bit, on_air) = (1 << place, self.places[place].as_ref().and_then(|it| it.on_air.as_ref()));
+            let is_owed = |it: &&OnAir| owed & bit != 0 || self.round.wrapping_sub(it.round) < missed;
+            let is_wanted = |it: &&OnAir| it.sample.body != player.body && !player.sight.is_hidden;
+            let on_air = on_air.filter(is_owed).filter(is_wanted);
+            owed &= !bit;
+            match on_air {
+                Some(it) if bytes + it.message_bytes <= room => {
+                    let packet = outgoing.room(player.outlet, it.message_bytes);
+                    Down::Sample(it.sample.borrowed()).encode(player.seat, packet);
+                    bytes += it.message_bytes;
+                }
+                Some(_) => (owed, turn) = (owed | bit, turn.or(Some(place as u8))),
+                None => {}
+            }
+        }
+        player.sight.streams = StreamCursor { round: self.round, owed, turn: turn.unwrap_or(first) };
+        player.traffic.spend(now, bytes);
+        in_packet + bytes
+    }
+}

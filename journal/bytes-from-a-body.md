@@ -1,0 +1,58 @@
+# Bytes from a body
+
+## The problem
+
+A studio's trial sent a performer's poses as cues, the only way that there was. 32 of 300 arrived, 2 to 7 s late: a cue is logged, is given for a later tick, and all performers share 8 in 4 s.
+The aim was 128 bytes, 15 times a second, from each of four performers, at every player within 100 ms beyond both lines' delays. Gates are short of time and of packets,
+so it had to cost nothing while nobody streams, and no packet for a player while they do.
+
+## From one gate to all
+
+These were reckoned, and only the last was built.
+
+| Way | Packets a second with 40 gates | Wait | |
+|---|---|---|---|
+| As inputs, through the log and the sim nodes' scenes | None more | A commit and a provisional pass, and then the round | Every shard's log and every scene would carry bytes that are not state |
+| In the directors' announcements | 180, to the directors | Up to a tick for the announcement, and up to another for the round | Over 100 ms on a busy gate. Poses would stop with finality, and lengthen the message that everything waits for |
+| Along partners' heartbeats | None more | Up to a tick for each hop | Several hops |
+| **Straight to every gate** | 60 into each gate, and 600 out of a performer's | One hop, and the round | Chosen |
+
+A gate knew only its partners. The directors could have named all gates in each reply to a subscription, but that changes what is sent in every show. So only a gate that has a sample to send asks, twice a second.
+A sample wakes no frontend: it waits in the mail until the thread's next turn, which comes before its next round.
+
+## From a gate to its players
+
+The floor is one wait for the next round, 0 to 33 ms, and the player's place in that round.
+
+- **Only the newest sample of each body is kept.** A queue would show more of them after a stall, and make the one that matters later.
+- **The room is what the whole crowd would have taken:** what would overflow the player's bucket before their next frame, and fits the frame's packet. So no new rule was needed to keep final ticks in time.
+- **Four bytes for each player** say which streams they are owed, and which goes first. With no state, as for the board, whatever misses one packet is lost, though the next may be empty: four performers who all send in one tick
+  and none in the next would lose half on a budget that fits their average. A single cursor into a queue starves the same performers every time.
+- **One allowance for all streams,** a quarter of a full budget. Without it 16 performers at the limits could ask for 127 kB/s, and leave the whole crowd nothing.
+- **There is no limit of rate besides the tick.** Stamps must rise and be within a second of the present, which bounds a sender to 30 a second.
+- **The streams are those of the performers whom everyone is shown.** Every gate has that list already, so all agree on which 16 they are, and a stolen gate cannot fill the table with other bodies.
+
+## Measured
+
+In virtual time, among 3,000 bodies (`tests::streams` in the gate):
+
+| Streams | Budget | |
+|---|---|---|
+| 4, of 128 bytes at 15 Hz, all in the same tick | 300 and 200 kbit/s | All 240 samples come, each within two ticks of its tick's start beyond the line. No more packets than without |
+| The same | 120 kbit/s | Not all come, and the four differ by at most two samples |
+| 16, of 256 bytes at 30 Hz | 300, 200, 140 and 100 kbit/s | No second is over its budget, and the latest final tick is no later than without |
+
+With `quayside rehearse`, four such performers with 5 ms of jitter, and a debug build on 12 cores of a computer that had far more work than cores. Both runs are void, as the bots fell behind:
+
+| Fans | Load average, of 32 cores | Age, median and p99 | Shown | Age of provisional state, p99 |
+|---|---|---|---|---|
+| 100 | about 80 | 30 and 77 ms | 98.0% | 72 ms |
+| 600 | about 200 | 46 and 203 ms | 75.4% | 170 ms |
+
+So a pose is about as old as the frame that it rides with. In the second run a frontend lost over a third of its time. Each gap of over 66 ms between two rounds costs a sample, which is the price of keeping only the newest.
+
+## What is left
+
+- A full house has not been run with streams. They take 65 kbit/s from the whole crowd, whose guards may then be missed.
+- The broadcast is made from history, which has no samples. An archive would have to be sent them, and three archives would not hold the same ones.
+- Fans' words could use the same message and the same relay. They need another choice of listeners than "everyone", a queue in place of the newest, and muting, blocking and a filter.

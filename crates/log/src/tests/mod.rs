@@ -12,6 +12,7 @@ mod full_disks;
 mod generations;
 mod giving_up;
 mod history;
+mod laggards;
 mod lane;
 mod liveness;
 mod lost_logs;

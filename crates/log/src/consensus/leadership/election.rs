@@ -88,6 +88,7 @@ pub struct Election {
     pub draining: bool,
     pub is_overloaded: bool,
     pub transfer_began: Time,
+    pub transfer_patience: Duration,
     /// The leader that has handed over to this replica, with its term, until another has led.
     pub handed_by: Option<(ReplicaId, u64)>,
     /// The last tick that this replica could seal, by what it has heard from the other groups.
@@ -121,6 +122,7 @@ impl Election {
             draining: false,
             is_overloaded: false,
             transfer_began: Time::default(),
+            transfer_patience: Duration::ZERO,
             may_seal: Tick::OPENING,
             heartbeats: 0,
             suspect_until: Time::default(),

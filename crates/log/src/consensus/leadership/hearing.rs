@@ -166,12 +166,10 @@ impl Consensus {
         let (raft, election) = (&self.raft, &mut self.election);
         let leads = raft.role() == RaftRole::Leader;
         if raft.leader() == Some(from) && term == raft.term() {
-            election.hear_leader(
-                now,
-                from,
-                term,
-                self.round_trips.leader_trails_by(now, from).saturating_sub(USUAL_QUEUE),
-            );
+            // One that has had to give way for being cut off would be no better than a slow leader.
+            let excused = if self.callers.was_cut_off(now) { Duration::MAX } else { USUAL_QUEUE };
+            let trails = self.round_trips.leader_trails_by(now, from).saturating_sub(excused);
+            election.hear_leader(now, from, term, trails);
         } else if leads && !led {
             election.note_leader(now, self.me, raft.term());
             election.peers.iter_mut().for_each(|peer| peer.last_answer = now);

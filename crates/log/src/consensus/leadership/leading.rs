@@ -12,6 +12,8 @@ use crate::consensus::Consensus;
 
 /// Nothing can be proposed during a transfer, so it is soon given up.
 const TRANSFER_PATIENCE: Duration = Duration::from_millis(40);
+/// One that lags cannot even acknowledge the last entry so soon.
+const LAGGARDS_TRANSFER_PATIENCE: Duration = Duration::from_millis(120);
 const BETWEEN_TRANSFERS: Duration = Duration::from_millis(200);
 const SNAPSHOT_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -32,11 +34,13 @@ impl Consensus {
             }
         }
         let since_transfer = now.since(self.election.transfer_began);
-        if since_transfer > TRANSFER_PATIENCE {
+        if since_transfer > self.election.transfer_patience {
             self.raft.abort_transfer();
         }
         if let Some(successor) = self.successor(now).filter(|_| since_transfer > BETWEEN_TRANSFERS) {
             self.election.transfer_began = now;
+            self.election.transfer_patience =
+                if self.is_a_laggard(successor) { LAGGARDS_TRANSFER_PATIENCE } else { TRANSFER_PATIENCE };
             self.begin_transfer(now, successor);
             self.raft.transfer_lead(successor);
         } else if self.raft.is_disk_failing() && since_transfer > BETWEEN_TRANSFERS {

@@ -30,6 +30,9 @@ const CALLERS_HOLD: Duration = Duration::from_millis(110);
 /// How long a leader may miss one of its followers' callers. It is well beyond the time for which one message keeps a
 /// caller on a list, so that one lost message is not taken for a broken link.
 const CALLERS_PATIENCE: Duration = Duration::from_millis(400);
+/// The same if only a follower that lags hears them. On a machine that loses packets it alone hears the gate beside it, for as
+/// long as a link takes to be dialled again, and to lead from there would make every player late. What outlasts that is a cut.
+const LAGGARDS_CALLERS_PATIENCE: Duration = Duration::from_millis(1_200);
 /// A leader that has missed nobody for this long has shown that it was worth giving it the lead.
 const SERVED_AFTER: Duration = Duration::from_secs(2);
 
@@ -51,6 +54,8 @@ pub struct LeaderTerm {
     pub(super) is_announced: bool,
     out_of_touch: Streak,
     missing_callers: Streak,
+    /// Whether or not a follower that hears them could take over.
+    missing_any: Streak,
     hearing_callers: Streak,
     /// It has at some time heard every caller for [`SERVED_AFTER`].
     has_served: bool,
@@ -127,20 +132,18 @@ impl Consensus {
         let misses_any = self.raft.others().any(|other| self.misses_callers_of(now, other));
         self.leader_term.has_served |=
             self.leader_term.hearing_callers.extend(now, !misses_any) > SERVED_AFTER;
+        let is_lasting = self.leader_term.missing_any.extend(now, misses_any) > LAGGARDS_CALLERS_PATIENCE;
         let predecessor = self.election.handed_by.and_then(|(it, _)| self.election.peers[it.index()].fitness);
         let is_new_cut = self.leader_term.has_served || !predecessor.is_some_and(|it| it.missed_callers);
         let successor = self.best_follower(now, |other| {
             let may_try_again = is_new_cut && self.hears_other_groups(other);
-            // On a machine that loses packets, it alone hears the gate beside it. To lead from there would make every player late.
             self.misses_callers_of(now, other)
-                && !self.is_a_laggard(other)
+                && (is_lasting || !self.is_a_laggard(other))
                 && (self.hears_all(other) || may_try_again)
         });
-        if self.leader_term.missing_callers.extend(now, successor.is_some()) <= CALLERS_PATIENCE {
-            return None;
-        }
-        self.callers.note_cut_off(now);
-        successor
+        // One that lags can take over only now and then.
+        let is_sure = self.leader_term.missing_callers.extend(now, successor.is_some()) > CALLERS_PATIENCE;
+        successor.filter(|_| is_sure || is_lasting).inspect(|_| self.callers.note_cut_off(now))
     }
 
     /// Whether this leader is about to hand over to a follower that hears a caller whom it does not.

@@ -17,6 +17,8 @@ pub struct Costs {
     pub packet: Duration,
     /// A sync takes from a third of this up to all of it.
     pub sync: Duration,
+    /// Added to each provisional pass.
+    pub pass: Duration,
     share: f64,
     work: f64,
 }
@@ -32,6 +34,7 @@ impl Costs {
             write: micros(12).mul_f64(share),
             packet: micros(plan.packet_us.into()).mul_f64(share),
             sync: micros(1200),
+            pass: Duration::from_millis(plan.pass_ms.into()).mul_f64(share),
             share,
             work: share * f64::from(plan.work_percent) / 100.0,
         }

@@ -15,9 +15,11 @@ use quayside_world::{Input, InputNumber, Tick};
 use super::Plan;
 use super::crowd::Fan;
 use super::parts::Turn;
+use super::showing::Showing;
 use crate::SimRng;
 use crate::event_queue::true_time;
 use crate::network::up_to;
+use crate::weather::Stolen;
 
 const THREADS: usize = 3;
 /// A player who is farther than this gives their partner a copy of each input.
@@ -77,7 +79,6 @@ pub struct StandIn {
     threads: Vec<Thread>,
     /// Between one player's inputs, once they play.
     period: Option<Duration>,
-    looked: Time,
 }
 
 #[derive(Default)]
@@ -86,6 +87,7 @@ pub struct Seen {
     pub predicted: BTreeMap<Tick, Time>,
     pub whole: BTreeMap<Tick, Time>,
     pub answers: Answered,
+    pub showing: Showing,
 }
 
 #[derive(Default)]
@@ -102,18 +104,28 @@ struct Thread {
     standbys: Vec<PlayerId>,
     relays: Vec<Relay>,
     next_report: Time,
+    looked: Time,
+    stolen: Stolen,
 }
 
 impl StandIn {
-    pub fn new(me: Identity, layout: Layout, seats: &[Seat], rng: &mut SimRng) -> StandIn {
+    pub fn new(
+        me: Identity,
+        layout: Layout,
+        seats: &[Seat],
+        stalls: impl Fn(&mut SimRng) -> Stolen,
+        rng: &mut SimRng,
+    ) -> StandIn {
         let now = true_time(Duration::ZERO);
+        let next_report = now + up_to(REPORT_HEARD_EVERY, rng);
         let thread = |nth| {
             let mut seats = Vec::from_iter(seats.iter().copied().skip(nth).step_by(THREADS));
             let standbys =
                 seats.extract_if(.., |it| it.stands_by).map(|it| PlayerId(it.fan.draw(0))).collect();
             seats.sort_by_key(|seat| seat.phase);
             let relays = layout.shards().map(|shard| Relay::new(layout, shard)).collect();
-            Thread { seats, standbys, relays, next_report: now + up_to(REPORT_HEARD_EVERY, rng) }
+            // As in a real gate, all threads report at the same moment.
+            Thread { seats, standbys, relays, next_report, looked: now, stolen: stalls(rng) }
         };
         StandIn {
             seen: Seen::default(),
@@ -123,7 +135,6 @@ impl StandIn {
             indexer: Indexer::default(),
             threads: (0..THREADS).map(thread).collect(),
             period: None,
-            looked: now,
         }
     }
 
@@ -146,7 +157,9 @@ impl StandIn {
             self.backend.wake(now, &mut out);
         });
         (turn.out.messages, turn.out.events, turn.spent[0]) = (out.messages, out.events, hearing + waking);
-        let look = self.schedule.map_or(Time::NEVER, |schedule| next_look(self.looked, schedule));
+        let look = self.schedule.map_or(Time::NEVER, |schedule| {
+            self.threads.iter().map(|it| it.next_look(schedule)).fold(Time::NEVER, Time::min)
+        });
         look.min(self.backend.next_wake()).min(self.indexer.next_wake())
     }
 
@@ -156,6 +169,7 @@ impl StandIn {
             Indexed::ToFrontends(Snapshot::Final(view)) => _ = self.seen.whole.insert(view.tick, now),
             Indexed::ToFrontends(Snapshot::Provisional(view)) => {
                 self.seen.predicted.entry(view.round).or_insert(now);
+                self.seen.showing.note_view(now, &view.lots);
             }
             Indexed::ToBackend(report) => self.backend.hear_indexer(now, report, out),
             _ => {}
@@ -164,9 +178,6 @@ impl StandIn {
 
     /// They are busy, so they look for inputs only before each batch.
     fn run_frontends(&mut self, now: Time) -> Vec<(Status, Out)> {
-        let looks = self.schedule.filter(|&schedule| now >= next_look(self.looked, schedule));
-        let since = self.looked;
-        self.looked = if looks.is_some() { now } else { since };
         let sent = self.seen.whole.last_key_value().map_or(Tick::OPENING, |(&tick, _)| tick);
         let run = |(nth, thread): (usize, &mut Thread)| {
             for update in self.backend.updates(nth) {
@@ -176,8 +187,11 @@ impl StandIn {
                 }
             }
             let mut said = Out::default();
+            let looks = self.schedule.filter(|&schedule| now >= thread.next_look(schedule));
+            let since = thread.looked;
+            thread.looked = if looks.is_some() { now } else { since };
             if let Some((schedule, period)) = looks.zip(self.period) {
-                thread.read([since, now], period, self.layout, schedule);
+                thread.read([since, now], period, self.layout, schedule, &mut self.seen.showing);
                 thread.relays.iter_mut().for_each(|relay| relay.wake(now, &mut said));
             }
             thread.report(now, self.layout, &mut said);
@@ -189,10 +203,18 @@ impl StandIn {
 }
 
 impl Thread {
+    fn runs_from(&self, time: Time) -> Time {
+        time.max(true_time(self.stolen.next_free(time.since(true_time(Duration::ZERO)))))
+    }
+
+    fn next_look(&self, schedule: Schedule) -> Time {
+        self.runs_from(next_look(self.looked, schedule))
+    }
+
     fn hear(&mut self, now: Time, update: Update, answered: &mut Answered) {
         match update {
             Update::Answers { from: (shard, leader), came, answers } => {
-                let relay = &mut self.relays[shard.index()];
+                let (read, relay) = (self.runs_from(now), &mut self.relays[shard.index()]);
                 relay.hear_leader(came, leader);
                 for (body, number, answer) in answers.each() {
                     let Some((arrived, _)) = relay.settle(now, body, number) else { continue };
@@ -200,7 +222,7 @@ impl Thread {
                     answered.accepted += u64::from(matches!(answer, Answer::Accepted(_)));
                     answered
                         .waits
-                        .extend(answered.all.is_multiple_of(TIMED_ANSWERS).then(|| now.since(arrived)));
+                        .extend(answered.all.is_multiple_of(TIMED_ANSWERS).then(|| read.since(arrived)));
                 }
             }
             Update::Message(Address::Log(Group::Shard(shard), _), message) => match *message {
@@ -213,7 +235,14 @@ impl Thread {
     }
 
     /// Submits what has arrived between two looks. Both of a player's gates make the same inputs.
-    fn read(&mut self, looks: [Time; 2], period: Duration, layout: Layout, schedule: Schedule) {
+    fn read(
+        &mut self,
+        looks: [Time; 2],
+        period: Duration,
+        layout: Layout,
+        schedule: Schedule,
+        showing: &mut Showing,
+    ) {
         let opened = true_time(Duration::ZERO);
         let [first, last] = looks.map(|look| look.since(opened).div_duration_f64(period) as u32);
         for round in first..=last {
@@ -230,6 +259,7 @@ impl Thread {
                     and_next: 0,
                     schedule: ScheduleId::of(schedule),
                 };
+                showing.note_input(arrived, submitted.input);
                 self.relays[layout.shard_of(body).index()].submit(
                     arrived,
                     schedule.window_closes(tick),

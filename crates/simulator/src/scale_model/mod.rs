@@ -13,6 +13,7 @@ mod parts;
 mod plan;
 mod process;
 mod report;
+mod showing;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -38,6 +39,11 @@ const RAMP: (u32, Duration) = (5, Duration::from_millis(300));
 /// The longest that a model can run after that.
 pub const LONGEST_RUN: Duration = Duration::from_secs(60);
 
+fn stalls_of_a_thread(plan: &Plan, machine: usize, rng: &mut SimRng) -> Stolen {
+    let during = OPENS_FOR + RAMP.1..OPENS_FOR + RAMP.0 * RAMP.1 + LONGEST_RUN;
+    Stolen::at_random(plan.share_lost_by(machine), during, &mut SimRng::from_rng(rng))
+}
+
 pub struct Model {
     plan: Plan,
     lots: usize,
@@ -54,10 +60,7 @@ impl Model {
     pub fn open(plan: &Plan) -> Model {
         let crowd = Crowd::of(plan.players as usize, plan.sizing());
         let (opening, rng) = (Opening::new(plan, &crowd), &mut SimRng::seed_from_u64(plan.seed));
-        let stolen = |machine: usize, rng: &mut SimRng| {
-            let during = OPENS_FOR + RAMP.1..OPENS_FOR + RAMP.0 * RAMP.1 + LONGEST_RUN;
-            Stolen::at_random(plan.share_lost_by(machine), during, &mut SimRng::from_rng(rng))
-        };
+        let stolen = |machine: usize, rng: &mut SimRng| stalls_of_a_thread(plan, machine, rng);
         let interfaces = (0..plan.machines()).map(|machine| Interface::new(stolen(machine, rng))).collect();
         let start = |me| {
             let machine = plan.machine_of(me);

@@ -17,7 +17,8 @@ use quayside_world::{BodyId, Tick};
 use rand::RngExt;
 
 use super::gate::{Seat, StandIn, seats};
-use super::{Costs, Crowd, Plan};
+use super::showing::Passes;
+use super::{Costs, Crowd, Plan, stalls_of_a_thread};
 use crate::SimRng;
 use crate::disks::{Disk, Store};
 use crate::event_queue::true_time;
@@ -31,7 +32,7 @@ const ARCHIVES_JOB: Duration = Duration::from_millis(5);
 #[allow(clippy::large_enum_variant, reason = "there is one to a process, and it is never moved")]
 pub enum Logic {
     Log(Timed<Replica>, MemoryDisk),
-    Sim(Timed<Sim>, Rollback),
+    Sim(Timed<Sim>, Rollback, Passes),
     Director(Timed<Director>, Planner),
     Archive(Timed<Archive>, Disk, Option<std::sync::Arc<Upload>>),
     Gate(StandIn),
@@ -68,7 +69,10 @@ impl Logic {
                 );
                 (disk.work(job), (costs.sync / 3 + up_to(costs.sync * 2 / 3, rng)) * syncs.into())
             }),
-            Logic::Sim(sim, rollback) => sim.turn(turn, |job| (rollback.work(job), Duration::ZERO)),
+            Logic::Sim(sim, rollback, passes) => sim.turn(turn, |job| {
+                passes.note(&job);
+                (rollback.work(job), costs.pass)
+            }),
             Logic::Director(director, planner) => {
                 director.turn(turn, |job| (planner.work(job), Duration::ZERO))
             }
@@ -86,7 +90,7 @@ impl<P: Part> Timed<P> {
         Timed { part, done: Vec::new(), workers_free: BTreeMap::new() }
     }
 
-    /// `work` also says how long the job waits for a disk.
+    /// `work` also says how much longer the job takes, as it waits for a disk.
     fn turn(&mut self, turn: &mut Turn, mut work: impl FnMut(P::Job) -> (P::Done, Duration)) -> Time {
         let (now, mut out) = (true_time(turn.at), Outbox::default());
         let ((), hearing) = turn.costs.time(|| {
@@ -100,7 +104,7 @@ impl<P: Part> Timed<P> {
         for job in out.jobs {
             let free = self.workers_free.entry(P::worker_of(&job)).or_default();
             let ((done, waits), takes) = turn.costs.time(|| work(job));
-            *free = turn.workers_stolen.after((turn.at + turn.spent[0]).max(*free), takes) + waits;
+            *free = turn.workers_stolen.after((turn.at + turn.spent[0]).max(*free), takes + waits);
             turn.spent[1] += takes;
             self.done.push((*free, done));
         }
@@ -143,7 +147,8 @@ impl Opening<'_> {
                 let first = self.genesis.first_write(layout, group, true_time(Duration::ZERO));
                 disk.write(&first).expect("it is not full");
                 // Groups that share their machines are led from different ones.
-                let turn = Plan::team_of(group) / usize::from(self.plan.log_machines / 3);
+                let turn = Plan::team_of(group)
+                    / usize::from(self.plan.log_machines / u16::from(layout.replicas)).max(1);
                 let settings = Settings {
                     layout,
                     group,
@@ -162,9 +167,11 @@ impl Opening<'_> {
                 let replica = Replica::recover(settings, rng.random(), &mut disk);
                 Logic::Log(Timed::new(replica.expect("a simulated disk can be read")), disk)
             }
-            Address::Sim(id) => {
-                Logic::Sim(Timed::new(Sim::new(layout, id, machine).in_zone(zone)), Rollback::default())
-            }
+            Address::Sim(id) => Logic::Sim(
+                Timed::new(Sim::new(layout, id, machine).in_zone(zone)),
+                Rollback::default(),
+                Passes::default(),
+            ),
             Address::Director(id) => {
                 let director = Director::new(layout, id).with_sizing(self.plan.sizing());
                 Logic::Director(Timed::new(director), Planner::default())
@@ -182,7 +189,8 @@ impl Opening<'_> {
                     home_shards: self.plan.home_shards(id),
                     address: id.0.to_string(),
                 };
-                Logic::Gate(StandIn::new(me, layout, &self.seats[id.index()], rng))
+                let stalls = |rng: &mut SimRng| stalls_of_a_thread(self.plan, machine.0.into(), rng);
+                Logic::Gate(StandIn::new(me, layout, &self.seats[id.index()], stalls, rng))
             }
         }
     }

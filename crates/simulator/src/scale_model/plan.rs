@@ -20,6 +20,16 @@ const LOST: [&[u8]; 3] = [
     ],
 ];
 
+/// The same for `k1-*`.
+const LOST_WHEN_NOISY: [&[u8]; 3] = [
+    &[19, 19, 10, 25, 1, 20, 6, 2, 7, 5, 14, 1, 9, 5, 22],
+    &[3, 7, 15, 14, 3, 5, 7, 6, 5, 11, 16, 2, 9, 2, 11, 8, 5, 1, 3, 2, 5, 4, 3, 3, 5],
+    &[
+        28, 2, 20, 18, 2, 4, 6, 9, 36, 35, 32, 20, 1, 9, 54, 15, 9, 1, 29, 2, 2, 25, 2, 26, 7, 4, 11, 15, 0,
+        12, 36, 5, 18, 9, 10, 13, 8, 22, 5, 6,
+    ],
+];
+
 /// The defaults are a full house, as in `benchmarks/README.md`.
 #[derive(Args, Clone, Debug)]
 pub struct Plan {
@@ -33,6 +43,9 @@ pub struct Plan {
     pub gates: u16,
     #[arg(long, default_value_t = 4, value_parser = value_parser!(u8).range(1..=64))]
     pub shards: u8,
+    /// Of each group of the log.
+    #[arg(long, default_value_t = 3, value_parser = value_parser!(u8).range(3..=5))]
+    pub replicas: u8,
     /// Sim nodes.
     #[arg(long, default_value_t = 400, value_parser = value_parser!(u16).range(3..=2000))]
     pub nodes: u16,
@@ -44,6 +57,9 @@ pub struct Plan {
     pub log_machines: u16,
     #[arg(long, default_value_t = 12, value_parser = value_parser!(u16).range(3..=1000))]
     pub sim_machines: u16,
+    /// The hosts are those of a worse run, in which a quarter of the gates' machines lost over a fifth of their time.
+    #[arg(long)]
+    pub noisy: bool,
     /// No machine loses more than this share of its time to its host, in percent.
     #[arg(long, default_value_t = 50, value_parser = value_parser!(u8).range(0..=90))]
     pub most_lost: u8,
@@ -56,6 +72,9 @@ pub struct Plan {
     /// How long the parts' own work takes, in percent of what it takes on this computer. At 0 a seed repeats exactly.
     #[arg(long, default_value_t = 100)]
     pub work_percent: u16,
+    /// What a provisional pass takes besides that, in milliseconds. With it a small crowd can stand in for a large one.
+    #[arg(long, default_value_t = 0)]
+    pub pass_ms: u8,
     /// What a packet costs a machine's network thread, in microseconds.
     #[arg(long, default_value_t = 12)]
     pub packet_us: u16,
@@ -72,7 +91,7 @@ impl Default for Plan {
 
 impl Plan {
     pub fn layout(&self) -> Layout {
-        Layout { shards: self.shards, replicas: 3, directors: 3, archives: 3 }
+        Layout { shards: self.shards, replicas: self.replicas, directors: 3, archives: 3 }
     }
 
     pub(super) fn sizing(&self) -> Sizing {
@@ -99,14 +118,14 @@ impl Plan {
         [0..first_sim, first_sim..first_gate, first_gate..first_gate + usize::from(self.gates)]
     }
 
-    /// Directors, control group, archives and shards are dealt round the log's machines in teams of three.
+    /// Directors, control group, archives and shards are dealt round the log's machines in teams.
     pub(super) fn team_of(group: Group) -> usize {
         if let Group::Shard(shard) = group { 3 + shard.index() } else { 1 }
     }
 
     pub(super) fn machine_of(&self, part: Address) -> usize {
         let [log, sims, gates] = self.machines_by_kind();
-        let member = |team: usize, nth: usize| (3 * team + nth) % log.len();
+        let member = |team: usize, nth: usize| (usize::from(self.replicas) * team + nth) % log.len();
         match part {
             Address::Director(id) => member(0, id.index()),
             Address::Archive(id) => member(2, id.index()),
@@ -127,7 +146,8 @@ impl Plan {
     }
 
     pub(super) fn share_lost_by(&self, machine: usize) -> f64 {
-        let mut kinds = self.machines_by_kind().into_iter().zip(LOST);
+        let mut kinds =
+            self.machines_by_kind().into_iter().zip(if self.noisy { LOST_WHEN_NOISY } else { LOST });
         let (kind, lost) =
             kinds.find(|(kind, _)| kind.contains(&machine)).expect("it is one of the machines");
         let usual = lost[(machine - kind.start) % lost.len()].min(self.most_lost);

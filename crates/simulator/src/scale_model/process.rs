@@ -15,6 +15,7 @@ use super::gate::StandIn;
 use super::hollow::hollow;
 use super::network::Packet;
 use super::parts::{Logic, Turn};
+use super::showing::Passes;
 use super::{Costs, Plan, Traffic};
 use crate::SimRng;
 use crate::event_queue::true_time;
@@ -79,13 +80,19 @@ impl Process {
         if let Logic::Gate(gate) = &self.logic { Some(gate) } else { None }
     }
 
+    pub fn passes(&self) -> Option<&Passes> {
+        if let Logic::Sim(.., passes) = &self.logic { Some(passes) } else { None }
+    }
+
     pub fn gate_mut(&mut self) -> Option<&mut StandIn> {
         if let Logic::Gate(gate) = &mut self.logic { Some(gate) } else { None }
     }
 
     pub fn reset_counts(&mut self) {
         self.counts = Counts::default();
-        self.gate_mut().into_iter().for_each(|gate| gate.seen.answers = Default::default());
+        self.gate_mut()
+            .into_iter()
+            .for_each(|gate| (gate.seen.answers, gate.seen.showing) = Default::default());
     }
 
     pub fn pause(&mut self, pause: Range<Duration>) {

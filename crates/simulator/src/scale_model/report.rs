@@ -13,6 +13,7 @@ use quayside_world::Tick;
 use super::Model;
 use super::gate::partners;
 use super::process::Process;
+use super::showing::Passes;
 use crate::event_queue::true_time;
 
 /// A gate's partners step in so long after they have had a tick.
@@ -44,7 +45,9 @@ pub struct Report {
     pub whole: Spread,
     /// From a tick's start until a gate has its provisional view.
     pub predicted: Spread,
+    /// From an input's arrival at a gate until its thread has the answer, and until a view there shows it.
     pub answers: Spread,
+    pub shown: Spread,
     pub answered: u64,
     pub accepted: u64,
     /// Between machines, by kind.
@@ -106,6 +109,9 @@ impl Report {
         model.processes.iter().for_each(|process| report.count(process, &span));
         let gates = || model.processes.iter().filter_map(Process::gate);
         report.answers = gates().flat_map(|gate| gate.seen.answers.waits.iter().copied()).collect();
+        let passes = Passes::of_all(model.processes.iter().filter_map(Process::passes));
+        let until = true_time(span.end) - FINAL_WITHIN;
+        report.shown = gates().flat_map(|gate| gate.seen.showing.waits(&passes, until)).collect();
         if let Some(schedule) = gates().find_map(|gate| gate.schedule) {
             report.time_ticks(model, schedule, span);
         }
@@ -194,7 +200,7 @@ impl Report {
 
 impl fmt::Display for Spread {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        [50, 99, 100].into_iter().try_for_each(|it| write!(f, "{:8.1}", self.at(it).as_secs_f64() * 1e3))
+        [50, 90, 99, 100].into_iter().try_for_each(|it| write!(f, "{:8.1}", self.at(it).as_secs_f64() * 1e3))
     }
 }
 
@@ -212,7 +218,7 @@ impl fmt::Display for Report {
         writeln!(f, "{:.0} answers a second, {accepted:.2}% accepted", self.answered as f64 / seconds)?;
         self.upsets.iter().try_for_each(|(upset, count)| writeln!(f, "{count} {upset}"))?;
 
-        writeln!(f, "\n{:24}  median     p99   worst", "ms")?;
+        writeln!(f, "\n{:24}  median     p90     p99   worst", "ms")?;
         for (name, spread) in [
             ("sealed", &self.sealed),
             ("stepped", &self.stepped),
@@ -221,6 +227,7 @@ impl fmt::Display for Report {
             ("with its scenes", &self.whole),
             ("provisional view", &self.predicted),
             ("answer", &self.answers),
+            ("input in a view", &self.shown),
         ] {
             writeln!(f, "{name:24}{spread}")?;
         }

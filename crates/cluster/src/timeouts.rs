@@ -17,6 +17,10 @@ pub const SEAL_EVENTS_AFTER: Duration = Duration::from_millis(100);
 pub const GATHER_FOR: Duration = Duration::from_micros(700);
 /// They look this long before a window closes, and again as it does. Its inputs then leave without waiting for a beat.
 pub const LAST_CALL: Duration = Duration::from_millis(2);
+/// From a batch's leaving its gate until the leader has decided it.
+pub const ON_ITS_WAY_FOR: Duration = Duration::from_micros(2_500);
+/// A window closes as a frame starts. This long after that the last batch is in, and leaders send owners their previews.
+pub const PREVIEW_AFTER: Duration = GATHER_FOR.saturating_add(ON_ITS_WAY_FOR);
 /// A tick is sealed this long after its window closes, for an input that reached its gate just inside it.
 pub const GRACE: Duration = Duration::from_millis(8);
 
@@ -25,6 +29,7 @@ const _: () = {
         2 * micros(GATHER_FOR) < micros(GRACE),
         "gathering would use up the time that an input has to reach the log"
     );
+    assert!(micros(PREVIEW_AFTER) < micros(GRACE), "a preview would come no sooner than the seal");
     assert!(micros(GATHER_FOR) < micros(LAST_CALL), "a last call would be gathered until after the window");
     assert!(
         micros(INPUT_WINDOW) + micros(GRACE) + micros(TICK) < micros(FINAL_WITHIN),

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quayside_cluster::protocol::message::{Submit, Submitted};
-use quayside_cluster::timeouts::{GATHER_FOR, GRACE, LAST_CALL};
+use quayside_cluster::timeouts::{GATHER_FOR, GRACE, LAST_CALL, ON_ITS_WAY_FOR};
 use quayside_cluster::{Address, Message};
 use quayside_wire::{INPUT_WINDOW, Schedule, TICK, Time};
 use quayside_world::Tick;
@@ -16,8 +16,6 @@ use quayside_world::Tick;
 use super::Out;
 
 const BEATS_IN_A_TICK: u32 = 4;
-/// From a batch's leaving to its entry in the log.
-const ON_ITS_WAY_FOR: Duration = Duration::from_micros(2_500);
 /// What a busy frontend takes to read all that has come since its last look.
 const READ_WITHIN: Duration = Duration::from_micros(1_500);
 /// Well within what a gate may send in one message.

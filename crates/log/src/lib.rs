@@ -92,6 +92,9 @@ const LOG_WORKER: usize = 0;
 const FIRST_MARK_WORKER: usize = 3;
 const FIRST_TAIL_WORKER: usize = FIRST_MARK_WORKER + MARK_SLOTS;
 
+/// In bytes. A shorter one is applied in less time than another turn would take.
+const LONG_ENTRY: usize = 4096;
+
 /// Just long enough to end the wake.
 const AT_ONCE: Duration = Duration::from_micros(1);
 
@@ -180,7 +183,7 @@ pub struct Replica {
     replies: HeldReplies,
     /// The term in which the state machine has been told that it leads.
     leading_term: Option<u64>,
-    /// What is committed, and waits for a later turn. Only a leader leaves any.
+    /// What is committed, and waits for a later turn. See [`Replica::hurry`] and [`Replica::settle`].
     unapplied: VecDeque<ToApply>,
     machine_due: Time,
     /// As the operator was last told.
@@ -244,14 +247,19 @@ impl Replica {
         self.log.is_trusted()
     }
 
-    /// Sends and writes what Raft has ready, and applies what has been committed. A leader applies only as much as is left
-    /// of the turn's `work`, or its heartbeats would wait.
-    fn settle(&mut self, now: Time, work: &mut f32, out: &mut Outbox<Job>) {
+    /// Sends and writes what Raft has ready.
+    fn flush(&mut self, now: Time, out: &mut Outbox<Job>) {
         self.unapplied.extend(self.log.flush(now, out));
         // First, so that a deposed leader never takes its successor's entries for its own.
         if self.leading_term.is_some() && self.leading_term != self.log.term_led() {
             self.set_leading_term(None, out);
         }
+    }
+
+    /// The same, and applies what has been committed. A leader applies only as much as is left of the turn's `work`, or its
+    /// heartbeats would wait.
+    fn settle(&mut self, now: Time, work: &mut f32, out: &mut Outbox<Job>) {
+        self.flush(now, out);
         while let Some(to_apply) = self.unapplied.pop_front_if(|_| *work < 1.0) {
             *work += self.machine.share_of_next_entry();
             match to_apply {
@@ -267,6 +275,62 @@ impl Replica {
         if self.machine.knows_of_world() {
             self.log.know_of_world();
         }
+    }
+
+    /// Nothing leaves before a turn ends, and a busy shard's entry takes a millisecond to apply. So one is left for the next
+    /// turn, and this one begins the sync, or asks for the mark, that the show is waiting for. Returns whether it is to end here.
+    fn hurry(&mut self, now: Time, out: &mut Outbox<Job>) -> bool {
+        let was_settled = self.unapplied.is_empty();
+        self.flush(now, out);
+        let is_long = |it: &ToApply| matches!(it, ToApply::Entry(entry) if entry.data.len() >= LONG_ENTRY);
+        if !(was_settled && self.is_a_shards() && self.is_believed() && self.unapplied.iter().any(is_long)) {
+            return false;
+        }
+        let (committed, is_seal) = (self.log.committed(), self.log.has_awaited_commit());
+        let awaited = (self.leads() || is_seal).then_some(committed).max(self.replies.needs_mark());
+        self.marks.wake(now, committed, (awaited, is_seal), &self.log, out);
+        true
+    }
+
+    fn is_a_shards(&self) -> bool {
+        self.machine.seals().is_some()
+    }
+
+    /// Until a world has opened, a group may lose its logs and begin again.
+    fn is_believed(&self) -> bool {
+        self.log.is_trusted() && self.machine.knows_of_world()
+    }
+
+    /// The rest of a turn.
+    fn work(&mut self, now: Time, first: usize, out: &mut Outbox<Job>) {
+        let mut work = 0.0;
+        self.settle(now, &mut work, out);
+        self.set_mark(now);
+        let is_behind = || {
+            self.log.contradicted_by.is_some()
+                || self.machine.is_behind_the_world()
+                || self.marks.contradicts(&self.log)
+        };
+        self.log.set_behind_the_world(self.leading_term.is_some() && is_behind());
+        self.machine_due = self.machine.wake(now, &mut self.log, out);
+        if self.log.may_compact(now)
+            && let Some(snapshot) = self.machine.take_snapshot()
+        {
+            self.log.compact(snapshot);
+        }
+        if self.marks.needs_write(now, &self.log) {
+            self.log.write_if_idle();
+        }
+        self.settle(now, &mut work, out);
+        let committed = if self.is_believed() { self.log.committed() } else { LogEnd::default() };
+        self.replies.hold(now, self.log.committed(), &*self.machine, first, out);
+        self.release_replies(now, out);
+        if !self.unapplied.is_empty() {
+            self.machine_due = self.machine_due.min(now + AT_ONCE);
+        }
+        // All that a follower tells of is seals.
+        let is_seal = self.is_a_shards() && !self.leads();
+        self.marks.wake(now, committed, (self.replies.needs_mark(), is_seal), &self.log, out);
     }
 
     /// Tells the log how far it must reach, by all that is known outside its group.
@@ -396,34 +460,12 @@ impl Part for Replica {
     fn wake(&mut self, now: Time, out: &mut Outbox<Job>) {
         let first = out.messages.len();
         self.log.wake(now, out);
-        let mut work = 0.0;
-        self.settle(now, &mut work, out);
-        self.set_mark(now);
-        let is_behind = || {
-            self.log.contradicted_by.is_some()
-                || self.machine.is_behind_the_world()
-                || self.marks.contradicts(&self.log)
-        };
-        self.log.set_behind_the_world(self.leading_term.is_some() && is_behind());
-        self.machine_due = self.machine.wake(now, &mut self.log, out);
-        if self.log.may_compact(now)
-            && let Some(snapshot) = self.machine.take_snapshot()
-        {
-            self.log.compact(snapshot);
+        if self.hurry(now, out) {
+            self.replies.hold(now, self.log.committed(), &*self.machine, first, out);
+            self.machine_due = now + AT_ONCE;
+        } else {
+            self.work(now, first, out);
         }
-        if self.marks.needs_write(now, &self.log) {
-            self.log.write_if_idle();
-        }
-        self.settle(now, &mut work, out);
-        // Until a world has opened, a group may lose its logs and begin again.
-        let is_believed = self.log.is_trusted() && self.machine.knows_of_world();
-        let committed = if is_believed { self.log.committed() } else { LogEnd::default() };
-        self.replies.hold(now, self.log.committed(), &*self.machine, first, out);
-        self.release_replies(now, out);
-        if !self.unapplied.is_empty() {
-            self.machine_due = self.machine_due.min(now + AT_ONCE);
-        }
-        self.marks.wake(now, committed, self.replies.needs_mark(), &self.log, out);
         let marks_due = self.marks.save(now, &self.log, out);
         for job in &out.jobs {
             if let Job::Write(_) | Job::SaveMarks { .. } | Job::SaveTail { .. } = job {

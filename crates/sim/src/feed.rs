@@ -11,12 +11,13 @@ use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::message::{Inputs, LogEnd, Preview, PullInputs, PullPreview, Whose};
 use quayside_cluster::protocol::packed::Packed;
 use quayside_cluster::source::Source;
-use quayside_cluster::timeouts::{GATHER_FOR, GRACE};
+use quayside_cluster::timeouts::{GRACE, ON_ITS_WAY_FOR};
 use quayside_cluster::{Address, Layout};
 use quayside_wire::{TICK, Time};
 use quayside_world::{BodyId, Digest, Input, MemberHash, StateSum, Tick};
 
 use super::LaneContext;
+use super::provisional::WINDOW_TICKS;
 
 /// A seal that takes longer than this after its grace is never taken for usual.
 const SLOWEST_USUAL: Duration = Duration::from_millis(40);
@@ -160,8 +161,8 @@ impl Feed {
                 .min()
                 .unwrap_or(Time::NEVER)
         } else if self.usual > QUICK_SEAL {
-            // Gates send a batch as each window closes, which is as a frame starts. This follows those to the leader.
-            starts + 2 * GATHER_FOR
+            // Leaders keep it until the frame starts. One that is made before the last seal has come would bring that tick's inputs again.
+            starts - if self.is_aimed_at(frame - WINDOW_TICKS) { TICK } else { ON_ITS_WAY_FOR }
         } else {
             starts + 2 * GRACE
         }
@@ -169,6 +170,7 @@ impl Feed {
 
     pub fn ask_for_preview(&mut self, frame: Tick, context: &mut LaneContext) {
         let is_new = std::mem::replace(&mut self.previewed, frame) != frame;
+        let starts = context.cluster_state.schedule.start_of(frame);
         for (shard, shard_inputs) in context.layout.shards().zip(&mut self.by_shard) {
             if is_new {
                 let covers = shard_inputs.pull.as_ref().map_or(&shard_inputs.covered, |pull| &pull.covers);
@@ -178,12 +180,13 @@ impl Feed {
             if let Some(pull) = shard_inputs.preview.as_mut().filter(|pull| context.now >= pull.again) {
                 // If the leader has stalled, a follower still has most of a tick's inputs.
                 let (replica, again) = match std::mem::replace(&mut pull.tries, 1) {
-                    0 => (shard_inputs.source.leader(), context.now + ASK_ANOTHER),
+                    0 => (shard_inputs.source.leader(), context.now.max(starts) + ASK_ANOTHER),
                     _ => (shard_inputs.source.replica(0), Time::NEVER),
                 };
-                context
-                    .out
-                    .send(Address::Log(Group::Shard(shard), replica), PullPreview(pull.message.clone()));
+                context.out.send(
+                    Address::Log(Group::Shard(shard), replica),
+                    PullPreview { frame, pull: pull.message.clone() },
+                );
                 pull.again = again;
             }
         }
@@ -204,7 +207,8 @@ impl Feed {
     pub fn hear(&mut self, now: Time, shard: ShardId, replica: ReplicaId, answer: Inputs) {
         let Some(shard_inputs) = self.by_shard.get_mut(shard.index()) else { return };
         let Some(pull) = shard_inputs.pull.take_if(|pull| pull.message.tag == answer.tag) else { return };
-        shard_inputs.preview = None;
+        // The seal of an earlier tick lacks all that has come since.
+        shard_inputs.preview.take_if(|_| answer.sealed + WINDOW_TICKS >= self.previewed);
         assert!(answer.sealed >= pull.message.from, "the log answered a pull before its seal");
         let whole = matches!(pull.message.bodies, Whose::These { .. });
         learn(&mut shard_inputs.usual, now.since(pull.seal_due));
@@ -326,5 +330,32 @@ impl ShardInputs {
             tries: 0,
             seal_due: Time::default(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_preview_is_still_awaited_after_the_late_seal_of_an_earlier_tick() {
+        let (layout, frame) = (Layout { shards: 1, replicas: 3, directors: 1, archives: 1 }, Tick(100));
+        let is_fresh_after = |sealed: Tick| {
+            let mut feed = Feed { previewed: frame, ..Feed::new(LotId(0), layout) };
+            let shard = &mut feed.by_shard[0];
+            let [preview, pull] =
+                [sealed - 1, sealed].map(|from| shard.pull_for(LotId(0), from, Vec::new(), false));
+            let answer = Inputs {
+                tag: pull.message.tag,
+                index: LogEnd::default(),
+                sealed,
+                inputs: Vec::new(),
+                leader: None,
+            };
+            (shard.preview, shard.pull) = (Some(preview), Some(pull));
+            feed.hear(Time::default(), ShardId(0), ReplicaId(1), answer);
+            feed.has_preview_of(frame)
+        };
+        assert_eq!([frame - WINDOW_TICKS - 1, frame - WINDOW_TICKS].map(is_fresh_after), [false, true]);
     }
 }

@@ -20,7 +20,7 @@ use super::strain::Strain;
 /// edge is wrong, and the error must not travel this far before the pass ends.
 pub const RIM: i32 = units(0.75);
 /// When the window of one tick closes, this many later ones have started.
-const WINDOW_TICKS: u64 = (INPUT_WINDOW.as_micros() / TICK.as_micros()) as u64;
+pub const WINDOW_TICKS: u64 = (INPUT_WINDOW.as_micros() / TICK.as_micros()) as u64;
 /// A frame waits this long into its tick for fresh inputs, which come with a seal or a preview.
 const WAIT_FOR_SEAL: Duration = Duration::from_millis(30);
 /// While finality is held up, prediction goes on this far past the last final tick, and then stands still.

@@ -189,6 +189,11 @@ impl Consensus {
         self.raft.broadcast_commits(is_awaited);
     }
 
+    /// Whether the last commit is, by all signs, the one that was awaited.
+    pub fn has_awaited_commit(&self) -> bool {
+        self.is_commit_awaited && self.raft.committed() == self.raft.last().index
+    }
+
     /// Returns the entry's index.
     pub fn propose(&mut self, data: Vec<u8>) -> u64 {
         self.raft.propose(data)

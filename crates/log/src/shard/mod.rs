@@ -32,7 +32,7 @@ use quayside_cluster::protocol::address::{Group, ReplicaId, ShardId};
 use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::ids::Epoch;
 use quayside_cluster::protocol::message::{
-    Answers, Backlogged, Findings, Inquiry, LogEnd, NotLeader, Progress, PullPreview, Run, Submit, Submitted,
+    Answers, Backlogged, Findings, Inquiry, LogEnd, NotLeader, Progress, Run, Submit, Submitted,
 };
 use quayside_cluster::{Address, Event, Layout, Message, Outbox};
 use quayside_wire::{Answer, Refusal, Schedule, TICK, Time};
@@ -507,7 +507,7 @@ impl Machine for Shard {
             Message::PullInputs(pull) => {
                 self.pull_queue.take(now, from, self.is_an_owner(from), pull, &self.state)
             }
-            Message::PullPreview(PullPreview(pull)) => self.previews.take(from, pull),
+            Message::PullPreview(pull) => self.previews.take(now, from, pull, self.schedule()),
             Message::Heard(heard) => self.liveness.hear(now, from, heard),
             Message::Inquiry(inquiry) => self.inquire(now, from, inquiry, log, out),
             Message::Findings(findings @ Findings { cut_off: Some(asker), .. })
@@ -576,7 +576,7 @@ impl Machine for Shard {
         }
         // A leader that is short of time spends it on inputs and seals.
         if log.is_trusted() && !self.pace.is_slow(now) && !self.intake.is_overloaded(now) {
-            self.previews.serve(&self.state, self.uncommitted.as_ref(), out);
+            due = due.min(self.previews.serve(now, &self.state, self.uncommitted.as_ref(), out));
         } else {
             self.previews.refuse();
         }

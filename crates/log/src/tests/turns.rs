@@ -2,11 +2,14 @@
 
 use quayside_cluster::protocol::address::{Group, NodeId};
 use quayside_cluster::protocol::calls::{Action, Call, CallReply, Query, Reply, Request, Search};
-use quayside_cluster::protocol::message::PullControl;
+use quayside_cluster::protocol::message::{PullControl, RaftKind, Submit, Submitted};
 use quayside_cluster::{Address, Message, Outbox, Part};
+use quayside_wire::Refusal;
+use quayside_world::{BodyId, Input, InputNumber, Tick};
 
 use super::ms;
 use super::old_disks::show;
+use super::rig::{BYSTANDER, Fate};
 use crate::Job;
 
 #[test]
@@ -38,4 +41,37 @@ fn a_search_by_name_is_answered_from_the_shadow_without_waiting_for_its_next_bat
     let is_the_reply =
         |it: &Message| matches!(it, Message::CallReply(CallReply { result: Ok(Reply::Players(_)), .. }));
     assert!(rig.witness.overheard.unwrap().iter().any(is_the_reply));
+}
+
+#[test]
+fn a_leader_asks_for_a_long_entrys_mark_in_the_turn_before_it_applies_that() {
+    let (mut rig, [leader, ..]) = show::<3>();
+    rig.censor(|_, _, kind| if kind == Some(RaftKind::AppendResponse) { Fate::Held } else { Fate::Sent });
+    let refused = |nth: u32| Submitted {
+        tick: Tick(1),
+        input: Input {
+            body: BodyId(1 + nth % 8),
+            number: InputNumber(5000 + nth / 8),
+            intent: Default::default(),
+        },
+        epoch: Default::default(),
+        objection: Some(Refusal::Early),
+        and_next: 0,
+        schedule: Default::default(),
+    };
+    rig.arrive(vec![(BYSTANDER, leader, Submit { inputs: (0..2000).map(refused).collect() }.into())]);
+    rig.run_for(ms(15));
+    let (now, acknowledgements, mut out) = (rig.now, rig.take_held(), Outbox::<Job>::default());
+    let replica = rig.node(leader).replica.as_mut().unwrap();
+    for (from, _, message) in acknowledgements.into_iter().filter(|it| it.1 == leader) {
+        replica.handle(now, from, message, &mut out);
+    }
+    replica.wake(now, &mut out);
+    let committed = replica.log.committed();
+    let asks =
+        out.messages.iter().filter(|(_, it)| matches!(it, Message::Marks(it) if it.awaited == committed));
+    assert_eq!((asks.count(), replica.unapplied.is_empty()), (3, false));
+    assert!(replica.next_wake() < now + ms(1) / 100);
+    replica.wake(replica.next_wake(), &mut out);
+    assert!(replica.unapplied.is_empty());
 }

@@ -27,7 +27,7 @@ pub trait Bits {
         (1 << length | self.bits(length, plus_one)) - 1
     }
 
-    #[inline]
+    #[inline(always)]
     fn rice(&mut self, shift: u32, value: u32) -> u32 {
         let mut high = self.unary(MOST_UNARY, (value >> shift).min(MOST_UNARY));
         if high == MOST_UNARY {
@@ -68,8 +68,17 @@ fn low(count: u32, bits: u64) -> u64 {
     bits & ((1 << count) - 1)
 }
 
+/// Up to 96 bits.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LongString {
+    words: [u32; 3],
+    count: u32,
+}
+
 pub struct BitWriter {
+    /// The first so many are `full`, and there is room for one more.
     words: Vec<u32>,
+    full: usize,
     /// Under a word of bits that follow those.
     rest: u64,
     count: u32,
@@ -78,37 +87,65 @@ pub struct BitWriter {
 impl Default for BitWriter {
     /// With room for a delta.
     fn default() -> BitWriter {
-        BitWriter { words: Vec::with_capacity(200), rest: 0, count: 0 }
+        BitWriter { words: vec![0; 200], full: 0, rest: 0, count: 0 }
     }
 }
 
 impl BitWriter {
-    #[inline]
+    /// A word is always written, and counts only if it is full. A branch would often be mispredicted.
+    #[inline(always)]
     pub fn put(&mut self, string: BitString) {
-        self.rest |= low(32, string.0) << self.count;
-        self.count += string.count();
-        if self.count >= 32 {
-            self.words.push(self.rest as u32);
-            (self.rest, self.count) = (self.rest >> 32, self.count - 32);
+        let (rest, count) = (self.rest | low(32, string.0) << self.count, self.count + string.count());
+        self.words[self.full] = rest as u32;
+        (self.full, self.rest, self.count) =
+            (self.full + count as usize / 32, rest >> (count & 32), count % 32);
+        if self.full == self.words.len() {
+            self.grow();
         }
     }
 
+    #[cold]
+    fn grow(&mut self) {
+        self.words.resize(4 * self.full, 0);
+    }
+
+    #[inline(always)]
+    pub fn put_long(&mut self, LongString { words, count }: LongString) {
+        self.bits(count.min(32), words[0]);
+        if count > 32 {
+            self.bits(count.min(64) - 32, words[1]);
+            self.bits(count.saturating_sub(64), words[2]);
+        }
+    }
+
+    /// Gives all that it holds, which must fit, and is then empty.
+    pub fn take(&mut self) -> LongString {
+        self.words[self.full] = self.rest as u32;
+        let string = LongString {
+            words: std::array::from_fn(|nth| self.words[nth]),
+            count: 32 * self.full as u32 + self.count,
+        };
+        assert!(string.count <= 96, "{string:?} is too long");
+        (self.full, self.rest, self.count) = (0, 0, 0);
+        string
+    }
+
     pub fn append(&mut self, other: &BitWriter) {
-        other.words.iter().for_each(|&word| _ = self.bits(32, word));
+        other.words[..other.full].iter().for_each(|&word| _ = self.bits(32, word));
         self.bits(other.count, other.rest as u32);
     }
 
     pub fn finish(mut self) -> Vec<u8> {
-        let length = 4 * self.words.len() + self.count.div_ceil(8) as usize;
-        self.words.push(self.rest as u32);
-        let mut bytes = Vec::from_iter(self.words.into_iter().map(u32::to_le_bytes)).into_flattened();
-        bytes.truncate(length);
+        self.words[self.full] = self.rest as u32;
+        let mut bytes =
+            Vec::from_iter(self.words[..=self.full].iter().map(|it| it.to_le_bytes())).into_flattened();
+        bytes.truncate(4 * self.full + self.count.div_ceil(8) as usize);
         bytes
     }
 }
 
 impl Bits for BitWriter {
-    #[inline]
+    #[inline(always)]
     fn bits(&mut self, count: u32, value: u32) -> u32 {
         let mut string = BitString::default();
         let value = string.bits(count, value);

@@ -1,11 +1,11 @@
 //! The keys and deltas of districts. A gate makes hundreds in a tick, so nothing is learnt as they are written: each body's move is
-//! coded once, and a delta is the codes of its members, end to end.
+//! coded once, and a delta is the codes of its members, end to end. So is most of a key.
 
 use std::sync::LazyLock;
 
 use quayside_world::{BodyId, Tick};
 
-use super::bits::{BitReader, BitString, BitWriter, Bits};
+use super::bits::{BitReader, BitString, BitWriter, Bits, LongString};
 use super::chosen::Chosen;
 use super::districts::District;
 use super::model::{MOST_MOVE, Moves};
@@ -103,6 +103,15 @@ pub struct Codes {
     depth: u8,
     /// By member of the showing before, unless it has gone.
     steps: Vec<Option<Step>>,
+    /// By member, for a reader who knows nothing of it.
+    introductions: Vec<(Spot, LongString)>,
+}
+
+/// Who a member is, and its cell. How that is coded depends on the others in its piece.
+#[derive(Clone, Copy, Debug, Default)]
+struct Spot {
+    body: BodyId,
+    cell: [u32; 2],
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -141,7 +150,14 @@ impl Codes {
             let has_new_deeds = (new.height, new.pose, new.onset) != (old.height, old.pose, 0);
             Some(Step { to: to as u32, has_new_deeds, moved: string })
         };
-        Codes { shifts, depth, steps: moves.into_iter().zip(base).map(step).collect() }
+        let mut bits = BitWriter::default();
+        let introduce = |&member: &Member| {
+            let spot = Spot { body: member.view.body, cell: member.view.cell };
+            code_manner(&mut bits, &shifts, spot, member);
+            (spot, bits.take())
+        };
+        let introductions = members.iter().map(introduce).collect();
+        Codes { shifts, depth, steps: moves.into_iter().zip(base).map(step).collect(), introductions }
     }
 
     /// A member's share of a delta's moves, in bits.
@@ -153,8 +169,7 @@ impl Codes {
     /// What follows a key's checksum.
     pub fn key(&self, showing: &Slice, district: District, to: &Chosen) -> Vec<u8> {
         let mut bits = self.begin(Some(district));
-        let members = to.map(|nth| showing.members[nth]);
-        code_members(&mut bits, showing.tick, &self.shifts, &members);
+        self.introduce(&mut bits, showing.tick, to);
         bits.finish()
     }
 
@@ -185,13 +200,16 @@ impl Codes {
         for (_, old, new) in changed {
             code_deeds(&mut bits, base.members[old as usize].view, showing.members[new as usize].view);
         }
-        code_members(
-            &mut bits,
-            showing.tick,
-            &self.shifts,
-            &to.without(&stayers).map(|nth| showing.members[nth]),
-        );
+        self.introduce(&mut bits, showing.tick, &to.without(&stayers));
         bits.finish()
+    }
+
+    fn introduce(&self, bits: &mut BitWriter, tick: Tick, members: &Chosen) {
+        let members = members.map(|nth| &self.introductions[nth]);
+        code_spots(bits, tick, members.iter().map(|it| it.0), |bits, nth, _| {
+            bits.put_long(members[nth].1);
+            Some(())
+        });
     }
 
     fn begin(&self, district: Option<District>) -> BitWriter {
@@ -226,7 +244,9 @@ pub fn decode(tick: Tick, level: Level, code: &[u8], base: Option<&Slice>) -> Op
         Some(base) => decode_stayers(bits, &shifts, level, base)?,
         None => Vec::new(),
     };
-    members.extend(code_members(bits, tick, &shifts, &[])?);
+    code_spots(bits, tick, std::iter::empty(), |bits, _, spot| {
+        code_manner(bits, &shifts, spot, Member::default()).map(|member| members.push(member))
+    })?;
     members.sort_by_key(|member| member.view.body);
     let district = district.or(base.map(|base| base.district)).filter(|_| members.len() <= MOST_MEMBERS);
     Some(Slice::of(tick, level, district?, members))
@@ -272,44 +292,51 @@ fn code_deeds(bits: &mut impl Bits, old: FarView, new: FarView) -> FarView {
     view
 }
 
-/// Bodies that the reader knows nothing of, with their moves. A reader passes none.
-fn code_members(
-    bits: &mut impl Bits,
+/// Bodies that the reader knows nothing of. A reader passes none. After the spot of each, `manner` is to code the rest of it.
+#[inline]
+fn code_spots<B: Bits>(
+    bits: &mut B,
     tick: Tick,
-    shifts: &Shifts,
-    members: &[Member],
-) -> Option<Vec<Member>> {
-    let count = bits.number(members.len() as u32) as usize;
+    mut spots: impl ExactSizeIterator<Item = Spot> + DoubleEndedIterator + Clone,
+    mut manner: impl FnMut(&mut B, usize, Spot) -> Option<()>,
+) -> Option<()> {
+    let count = bits.number(spots.len() as u32) as usize;
     if count == 0 || count > MOST_MEMBERS {
-        return (count == 0).then(Vec::new);
+        return (count == 0).then_some(());
     }
-    let span = members.last().map_or(0, |last| last.view.body.0 - members[0].view.body.0) / SLICES as u32;
+    let [first, last] = [spots.clone().next(), spots.clone().next_back()].map(Option::unwrap_or_default);
+    let span = (last.body.0 - first.body.0) / SLICES as u32;
     let gap_shift = bits.bits(5, (span / count as u32 * 2 / 3).checked_ilog2().unwrap_or(0));
-    let ranges = [0, 1].map(|axis| {
-        let cells = members.iter().map(|member| member.view.cell[axis]);
-        let (least, most) = (cells.clone().min().unwrap_or(0), cells.max().unwrap_or(0));
-        (bits.number(least), bits.bits(5, u32::BITS - (most - least).leading_zeros()))
-    });
+    let widen = |[[west, east], [south, north]]: [[u32; 2]; 2], Spot { cell: [x, y], .. }| {
+        [[west.min(x), east.max(x)], [south.min(y), north.max(y)]]
+    };
+    let [(west, x_bits), (south, y_bits)] = (spots.clone().fold(first.cell.map(|it| [it; 2]), widen))
+        .map(|[least, most]| (bits.number(least), bits.bits(5, u32::BITS - (most - least).leading_zeros())));
     let mut least = tick.0 % SLICES;
-    let code = |nth: usize| {
-        let Member { view, moves } = members.get(nth).copied().unwrap_or_default();
-        let gap = bits.rice(gap_shift, (u64::from(view.body.0).saturating_sub(least) / SLICES) as u32);
+    for nth in 0..count {
+        let Spot { body, cell: [x, y] } = spots.next().unwrap_or_default();
+        let gap = bits.rice(gap_shift, (u64::from(body.0).saturating_sub(least) / SLICES) as u32);
         let body = BodyId((least + u64::from(gap) * SLICES).try_into().ok()?);
         least = u64::from(body.0) + SLICES;
-        let cell = [0, 1].map(|axis| {
-            let (least, count) = ranges[axis];
-            least.wrapping_add(bits.bits(count, view.cell[axis].wrapping_sub(least))) % (1 << CELL_BITS)
-        });
-        let view = code_deeds(bits, FarView { body, cell, ..FarView::default() }, view);
-        if !bits.flag(moves.is_some()) {
-            return Some(Member { view, moves: None });
-        }
-        let [last, before] = moves.unwrap_or_default();
-        let before = Guess::after(None).code(bits, shifts, before)?;
-        Some(Member {
-            view,
-            moves: Some([Guess::after(Some([before; 2])).code(bits, shifts, last)?, before]),
-        })
-    };
-    (0..count).map(code).collect()
+        let x = west.wrapping_add(bits.bits(x_bits, x.wrapping_sub(west))) % (1 << CELL_BITS);
+        let y = south.wrapping_add(bits.bits(y_bits, y.wrapping_sub(south))) % (1 << CELL_BITS);
+        manner(bits, nth, Spot { body, cell: [x, y] })?;
+    }
+    Some(())
+}
+
+/// The deeds and moves of such a body. They take 94 bits at most.
+fn code_manner(
+    bits: &mut impl Bits,
+    shifts: &Shifts,
+    spot: Spot,
+    Member { view, moves }: Member,
+) -> Option<Member> {
+    let view = code_deeds(bits, FarView { body: spot.body, cell: spot.cell, ..FarView::default() }, view);
+    if !bits.flag(moves.is_some()) {
+        return Some(Member { view, moves: None });
+    }
+    let [last, before] = moves.unwrap_or_default();
+    let before = Guess::after(None).code(bits, shifts, before)?;
+    Some(Member { view, moves: Some([Guess::after(Some([before; 2])).code(bits, shifts, last)?, before]) })
 }

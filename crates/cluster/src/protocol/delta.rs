@@ -6,7 +6,11 @@
 //! wrong base, whoever has restarted or taken over, and a scene that stands alone is simply one whose base is empty.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
+use bytemuck::zeroed_vec;
+use fearless_simd::{Level, Simd, dispatch};
+use fearless_simd_macros::simd;
 use quayside_wire::{Record, Size};
 use quayside_world::{Body, InputNumber};
 use serde::{Deserialize, Serialize};
@@ -107,16 +111,24 @@ impl Bodies {
     }
 
     fn new(records: Vec<Record>, strides: Vec<Stride>) -> Bodies {
-        let mix = |sum: u64, (record, &stride): (&Record, &Stride)| {
-            let [low, high]: [u64; 2] = bytemuck::cast(record.0);
-            let word = low.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(31)
-                ^ (!high).wrapping_mul(0xc2b2_ae3d_27d4_eb4f)
-                ^ u64::from(u16::from_le_bytes(stride));
-            (sum.rotate_left(23) ^ word).wrapping_mul(0xff51_afd7_ed55_8ccd)
-        };
-        let checksum = records.iter().zip(&strides).fold(0, mix);
+        let checksum = records
+            .iter()
+            .zip(&strides)
+            .map(|(record, &stride)| hash(record, stride))
+            .fold(0, u64::wrapping_add);
         Bodies { records: records.into(), strides: strides.into(), checksum }
     }
+}
+
+/// A checksum is the sum of these, so that a vector can take many bodies at once.
+#[inline(always)]
+fn hash(record: &Record, stride: Stride) -> u64 {
+    let [low, high]: [u64; 2] = bytemuck::cast(record.0);
+    let word = low.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(31)
+        ^ (!high).wrapping_mul(0xc2b2_ae3d_27d4_eb4f)
+        ^ u64::from(u16::from_le_bytes(stride));
+    let mixed = word.wrapping_mul(0xff51_afd7_ed55_8ccd);
+    mixed ^ mixed >> 32
 }
 
 /// [`Bodies`] as they are sent.
@@ -156,13 +168,13 @@ fn surprise(old: Stride, new: Stride) -> [u8; 2] {
     swap_halves([0, 1].map(|axis| new[axis].wrapping_sub(old[axis]).wrapping_add(8)))
 }
 
-#[inline]
+#[inline(always)]
 fn surprised(old: Stride, surprise: [u8; 2]) -> Stride {
     let [east, north] = swap_halves(surprise);
     [old[0].wrapping_add(east).wrapping_sub(8), old[1].wrapping_add(north).wrapping_sub(8)]
 }
 
-#[inline]
+#[inline(always)]
 fn swap_halves([a, b]: [u8; 2]) -> [u8; 2] {
     [a & 15 | b << 4, a >> 4 | b & 0xf0]
 }
@@ -181,7 +193,7 @@ fn changes(old: &Record, new: &Record) -> [u8; FIELDS] {
 }
 
 /// Every gate does this for every body, twice in a tick, so it adds to the fields where they lie in the record's two words.
-#[inline]
+#[inline(always)]
 fn changed(old: &Record, [x, y]: Stride, [z, facing, pose, input, age]: [u8; FIELDS]) -> Record {
     let at = |change: u8, bit: u32| i64::from(change as i8) << bit;
     let [low, high]: [i64; 2] = bytemuck::cast(old.0);
@@ -259,27 +271,82 @@ impl Codec {
             return None;
         }
         let (planes, whole) = self.planes.split_at(PLANES * count);
-        let [gone, low, high, z, facing, pose, input, age]: [&[u8]; PLANES] =
-            std::array::from_fn(|plane| &planes[plane * count..][..count]);
-        let (mut records, mut strides) =
-            (Vec::with_capacity(count + wholes), Vec::with_capacity(count + wholes));
-        let surprises = low.iter().zip(high).map(|(&low, &high)| [low, high]);
-        strides.extend(base.strides.iter().zip(surprises).map(|(&old, surprise)| surprised(old, surprise)));
-        records.extend(base.records.iter().zip(&strides).enumerate().map(|(nth, (old, &stride))| {
-            changed(old, stride, [z[nth], facing[nth], pose[nth], input[nth], age[nth]])
-        }));
-        if gone.iter().fold(0, |any, gone| any | gone) != 0 {
-            remove(&mut records, gone);
-            remove(&mut strides, gone);
+        let planes: [&[u8]; PLANES] = std::array::from_fn(|plane| &planes[plane * count..][..count]);
+        let (mut made, mut next) = (Unfinished::with_room(count + wholes), 0);
+        for nth in 0..wholes {
+            let byte = |byte: usize| whole[byte * wholes + nth];
+            let newcomer = Record(std::array::from_fn(byte));
+            let before = base.records[next..].iter().take_while(|old| old.body() < newcomer.body()).count();
+            made.add_stayers(base, planes, next..next + before);
+            made.add(newcomer, [byte(RECORD_BYTES), byte(RECORD_BYTES + 1)]);
+            next += before;
         }
-        let byte = |nth, byte: usize| whole[byte * wholes + nth];
-        let newcomer = |nth| {
-            let stride = [byte(nth, RECORD_BYTES), byte(nth, RECORD_BYTES + 1)];
-            (Record(std::array::from_fn(|at| byte(nth, at))), stride)
-        };
-        merge(&mut records, &mut strides, (0..wholes).map(newcomer));
-        Some(Bodies::new(records, strides)).filter(|bodies| bodies.checksum == delta.checksum)
+        made.add_stayers(base, planes, next..count);
+        Some(made.finish()).filter(|bodies| bodies.checksum == delta.checksum)
     }
+}
+
+/// [`Bodies`] as they are decoded. Each is written once, in its place: every gate does this for the whole crowd, twice in a tick.
+struct Unfinished {
+    records: Vec<Record>,
+    strides: Vec<Stride>,
+    count: usize,
+    checksum: u64,
+}
+
+impl Unfinished {
+    fn with_room(most: usize) -> Unfinished {
+        Unfinished { records: zeroed_vec(most), strides: zeroed_vec(most), count: 0, checksum: 0 }
+    }
+
+    fn finish(self) -> Bodies {
+        let Unfinished { mut records, mut strides, count, checksum } = self;
+        records.truncate(count);
+        strides.truncate(count);
+        Bodies { records: records.into(), strides: strides.into(), checksum }
+    }
+
+    fn add(&mut self, record: Record, stride: Stride) {
+        (self.records[self.count], self.strides[self.count]) = (record, stride);
+        (self.count, self.checksum) = (self.count + 1, self.checksum.wrapping_add(hash(&record, stride)));
+    }
+
+    /// Those of these bodies of the base that are not gone.
+    fn add_stayers(&mut self, base: &Bodies, planes: [&[u8]; PLANES], mut these: Range<usize>) {
+        while !these.is_empty() {
+            let stay = these.start..these.start + leading_zeros(&planes[0][these.clone()]);
+            dispatch!(Level::new(), simd => self.add_run(simd, base, planes, stay.clone()));
+            these.start = stay.end + 1;
+        }
+    }
+
+    /// The compiler makes vectors of these loops.
+    #[simd]
+    fn add_run<S: Simd>(&mut self, _simd: S, base: &Bodies, planes: [&[u8]; PLANES], run: Range<usize>) {
+        let (made, count) = (self.count, run.len());
+        let (strides, records) = (&mut self.strides[made..][..count], &mut self.records[made..][..count]);
+        let (old_strides, olds) = (&base.strides[run.start..][..count], &base.records[run.start..][..count]);
+        let of = |plane: usize| &planes[plane][run.start..][..count];
+        let (low, high, z, facing, pose, input, age) = (of(1), of(2), of(3), of(4), of(5), of(6), of(7));
+        for nth in 0..count {
+            strides[nth] = surprised(old_strides[nth], [low[nth], high[nth]]);
+        }
+        for nth in 0..count {
+            records[nth] =
+                changed(&olds[nth], strides[nth], [z[nth], facing[nth], pose[nth], input[nth], age[nth]]);
+        }
+        let mut checksum = self.checksum;
+        for nth in 0..count {
+            checksum = checksum.wrapping_add(hash(&records[nth], strides[nth]));
+        }
+        (self.count, self.checksum) = (made + count, checksum);
+    }
+}
+
+/// How many bytes come before the first that is not zero.
+fn leading_zeros(bytes: &[u8]) -> usize {
+    let whole = 16 * bytes.as_chunks::<16>().0.iter().take_while(|&&chunk| chunk == [0; 16]).count();
+    whole + bytes[whole..].iter().take_while(|&&byte| byte == 0).count()
 }
 
 /// The planes of a large lot each get a block, and so a code, of their own.
@@ -295,28 +362,6 @@ fn compress(compressor: &mut zstd::bulk::Compressor, planes: &[u8], count: usize
         assert_eq!(unwritten, 0, "a scene outgrew the compressor's bound");
     }
     Ok(bytes)
-}
-
-fn remove<T>(values: &mut Vec<T>, gone: &[u8]) {
-    let mut gone = gone.iter();
-    values.retain(|_| gone.next() == Some(&0));
-}
-
-/// All are by id. It works from the end, so that no record moves twice.
-fn merge(
-    records: &mut Vec<Record>,
-    strides: &mut Vec<Stride>,
-    more: impl ExactSizeIterator<Item = (Record, Stride)> + DoubleEndedIterator,
-) {
-    let mut unmoved = records.len();
-    records.resize(unmoved + more.len(), Record::default());
-    strides.resize(records.len(), Stride::default());
-    for (nth, (new, stride)) in more.enumerate().rev() {
-        let place = records[..unmoved].partition_point(|old| old.body() <= new.body());
-        records.copy_within(place..unmoved, place + nth + 1);
-        strides.copy_within(place..unmoved, place + nth + 1);
-        (records[place + nth], strides[place + nth], unmoved) = (new, stride, place);
-    }
 }
 
 /// Follows one lane of one lot, whose scenes may be lost, doubled and overtaken. Each comes with a `Label`.

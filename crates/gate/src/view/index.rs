@@ -1,12 +1,14 @@
 //! The crowd in one tick, laid out so that the bodies near any place are quick to find.
 //!
 //! Bodies are sorted into rows, and each row into buckets from west to east, by counting. A row's buckets
-//! span only the ground that it has bodies on, so neither a long venue nor an empty one costs anything.
+//! span only the ground that it has bodies on, so neither a long venue nor an empty one costs anything. That ground is
+//! judged from a sample, and whoever stands beyond it is in the outermost row or bucket.
 
 use std::ops::{Range, RangeInclusive};
 
 use fearless_simd::{Level, dispatch, prelude::*};
 use fearless_simd_macros::simd;
+use quayside_cluster::protocol::delta::Notes;
 use quayside_wire::{Record, View};
 use quayside_world::BodyId;
 
@@ -16,10 +18,11 @@ use crate::prefetch::prefetch;
 /// Farther than any two places are apart, in a view's steps.
 const EVERYWHERE: f32 = (1 << 25) as f32;
 const BODIES_PER_BUCKET: u32 = 2;
-/// For one player. More would wait for the processor's few places for reads that are under way.
-const MOST_PREFETCHED: usize = 96;
-/// Bodies that are more than so many south of a player's reach are not theirs to ask for.
-const SWEPT_BACK: usize = 2_048;
+/// Rows are laid out for no more than about so many of the crowd.
+const MOST_SAMPLED: usize = 4_096;
+/// Of one search, and of each of its rows. A wider one is mostly long runs, which the processor foresees by itself.
+const MOST_ROWS_PREFETCHED: usize = 8;
+const MOST_PREFETCHED: usize = 48;
 const LANE_NUMBERS: [u32; SPARE_LANES] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
 
 /// The boundary between a player's nearest neighbours and the rest.
@@ -61,22 +64,30 @@ impl From<Record> for Centre {
     }
 }
 
+/// Records, and by how many ticks each is to be aged.
+pub type Run<'a> = (&'a [Record], u64);
+
+/// Room to draw an index in. A gate has hundreds of indexes, whose own memory is never in the cache.
+#[derive(Debug, Default)]
+pub struct Scratch {
+    sample: Vec<[u32; 2]>,
+    /// Each body's, in the order in which they came.
+    buckets: Vec<u32>,
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Row {
     west: u32,
     east: u32,
-    bodies: u32,
     first_bucket: u32,
     /// A bucket is 2 to the this many steps wide.
     shift: u32,
 }
 
 impl Row {
-    const EMPTY: Row = Row { west: u32::MAX, east: 0, bodies: 0, first_bucket: 0, shift: 0 };
-
     #[inline]
     fn bucket(&self, x: u32) -> usize {
-        (self.first_bucket + ((x - self.west) >> self.shift)) as usize
+        (self.first_bucket + (x.min(self.east).saturating_sub(self.west) >> self.shift)) as usize
     }
 }
 
@@ -94,71 +105,99 @@ pub struct SpatialIndex {
     ys: Vec<f32>,
     /// Empty unless distances count height.
     zs: Vec<f32>,
-    ids: Vec<u32>,
-    /// Room to work in: each body's bucket, in the order in which they came.
-    buckets: Vec<u32>,
 }
 
 impl SpatialIndex {
-    pub fn draw<'a>(&mut self, records: impl Iterator<Item = &'a Record> + Clone, layout: Layout) {
-        let count = self.lay_rows(records.clone().map(Record::at), layout.row_steps);
+    pub fn draw(&mut self, runs: &[Run], layout: Layout, Scratch { sample, buckets }: &mut Scratch) {
+        let count = runs.iter().map(|(run, _)| run.len()).sum();
+        let one_in = 1 + count / MOST_SAMPLED;
+        sample.clear();
+        runs.iter().for_each(|(run, _)| sample.extend(run.iter().step_by(one_in).map(Record::at)));
+        self.lay_rows(sample, one_in as u32, layout.row_steps);
+
+        buckets.resize(count, 0);
+        dispatch!(Level::new(), simd => self.sort(simd, runs, buckets));
+        dispatch!(Level::new(), simd => self.spread_places(simd, layout.with_heights));
+    }
+
+    #[simd]
+    fn sort<S: Simd>(&mut self, _simd: S, runs: &[Run<'_>], buckets: &mut [u32]) {
         // Counted two places on, so that filling each bucket leaves its start in its own place.
-        self.buckets.clear();
-        records.clone().for_each(|record| {
-            let [x, y] = record.at();
-            let bucket = self.rows[((y - self.south) >> self.shift) as usize].bucket(x);
-            self.starts[bucket + 2] += 1;
-            self.buckets.push(bucket as u32);
-        });
-        self.starts.iter_mut().fold(0, |before, start| {
-            *start += before;
-            *start
-        });
-        self.records.resize(count, Record::default());
-        records.enumerate().for_each(|(nth, record)| {
-            let next = &mut self.starts[self.buckets[nth] as usize + 1];
-            self.records[*next as usize] = *record;
-            *next += 1;
-        });
-        self.xs.resize(count + SPARE_LANES, 0.0);
-        self.ys.resize(count + SPARE_LANES, 0.0);
-        self.ids.resize(count + SPARE_LANES, 0);
-        for (((record, x), y), id) in
-            self.records.iter().zip(&mut self.xs).zip(&mut self.ys).zip(&mut self.ids)
-        {
-            ([*x, *y], *id) = (record.at().map(|steps| steps as f32), record.body().0);
+        let (rows, starts, south, shift) = (&self.rows[..], &mut self.starts[..], self.south, self.shift);
+        let (Some(last_row), mut rest) = (rows.len().checked_sub(1), &mut *buckets) else { return };
+        for (run, _) in runs {
+            for (record, bucket) in run.iter().zip(rest.split_off_mut(..run.len()).expect("each has a place"))
+            {
+                let [x, y] = record.at();
+                let nth = rows[((y.saturating_sub(south) >> shift) as usize).min(last_row)].bucket(x);
+                (starts[nth + 2], *bucket) = (starts[nth + 2] + 1, nth as u32);
+            }
+        }
+        let mut before = 0;
+        for start in starts.iter_mut() {
+            before += *start;
+            *start = before;
+        }
+
+        // Wiping it brings it into the cache in one sweep, where each record would wait for its line by itself.
+        self.records.resize(buckets.len(), Record::default());
+        bytemuck::fill_zeroes(&mut self.records);
+        let (records, mut rest) = (&mut self.records[..], &*buckets);
+        for &(run, ticks) in runs {
+            for (record, &bucket) in run.iter().zip(rest.split_off(..run.len()).expect("each has a bucket")) {
+                let next = &mut starts[bucket as usize + 1];
+                records[*next as usize] = if ticks == 0 { *record } else { record.aged(ticks) };
+                *next += 1;
+            }
+        }
+    }
+
+    /// Each of the `sample` stands for so many bodies.
+    fn lay_rows(&mut self, sample: &[[u32; 2]], stands_for: u32, row_steps: u32) {
+        let (south, north) =
+            sample.iter().fold((u32::MAX, 0), |(south, north), &[_, y]| (south.min(y), north.max(y)));
+        let depth = north.saturating_sub(south);
+        self.south = south;
+        self.shift = row_steps.max(2 * depth / (sample.len() as u32 * stands_for + 1)).max(1).ilog2();
+        self.rows.clear();
+        // Until the buckets are numbered, that field counts bodies.
+        let empty = Row { west: u32::MAX, east: 0, first_bucket: 0, shift: 0 };
+        self.rows.resize((depth >> self.shift) as usize + 1, empty);
+        for &[x, y] in sample {
+            let row = &mut self.rows[((y - south) >> self.shift) as usize];
+            (row.west, row.east) = (row.west.min(x), row.east.max(x));
+            row.first_bucket += stands_for;
+        }
+        let mut buckets = 0;
+        for row in &mut self.rows {
+            let (width, bodies) = (row.east.saturating_sub(row.west), row.first_bucket.max(1));
+            (row.first_bucket, row.shift) = (buckets, (width * BODIES_PER_BUCKET / bodies).max(1).ilog2());
+            buckets = row.bucket(row.east) as u32 + 1;
+        }
+        self.starts.clear();
+        self.starts.resize(buckets as usize + 2, 0);
+    }
+
+    /// The compiler makes vectors of these loops.
+    #[simd]
+    fn spread_places<S: Simd>(&mut self, _simd: S, with_heights: bool) {
+        self.xs.resize(self.records.len() + SPARE_LANES, 0.0);
+        self.ys.resize(self.records.len() + SPARE_LANES, 0.0);
+        for ((record, x), y) in self.records.iter().zip(&mut self.xs).zip(&mut self.ys) {
+            let [east, north] = record.at();
+            (*x, *y) = (east as i32 as f32, north as i32 as f32);
         }
         self.zs.clear();
-        if layout.with_heights {
+        if with_heights {
             self.zs.extend(self.records.iter().map(|record| View::steps_up(record.view().z) as f32));
             self.zs.extend([0.0; SPARE_LANES]);
         }
     }
 
-    /// Returns how many places there are.
-    fn lay_rows(&mut self, places: impl Iterator<Item = [u32; 2]> + Clone, row_steps: u32) -> usize {
-        let widen = |(count, south, north): (u32, u32, u32), [_, y]: [u32; 2]| {
-            (count + 1, south.min(y), north.max(y))
-        };
-        let (count, south, north) = places.clone().fold((0, u32::MAX, 0), widen);
-        let depth = north.saturating_sub(south);
-        self.south = south;
-        self.shift = row_steps.max(2 * depth / (count + 1)).max(1).ilog2();
-        self.rows.clear();
-        self.rows.resize((depth >> self.shift) as usize + 1, Row::EMPTY);
-        places.for_each(|[x, y]| {
-            let row = &mut self.rows[((y - south) >> self.shift) as usize];
-            (row.west, row.east, row.bodies) = (row.west.min(x), row.east.max(x), row.bodies + 1);
-        });
-        let mut buckets = 0;
-        for row in self.rows.iter_mut().filter(|row| row.bodies > 0) {
-            row.shift = ((row.east - row.west) * BODIES_PER_BUCKET / row.bodies).max(1).ilog2();
-            row.first_bucket = buckets;
-            buckets = row.bucket(row.east) as u32 + 1;
-        }
-        self.starts.clear();
-        self.starts.resize(buckets as usize + 2, 0);
-        count as usize
+    /// The number of the row that has this place, if there is any.
+    #[inline(always)]
+    fn row_of(&self, y: u32) -> usize {
+        ((y.saturating_sub(self.south) >> self.shift) as usize).min(self.rows.len().saturating_sub(1))
     }
 
     #[inline]
@@ -166,34 +205,34 @@ impl SpatialIndex {
         &self.records
     }
 
-    /// Asks memory for the rows up to `north`, beyond the `asked` bodies that it has been asked for. Players are served
-    /// from south to north, so an index passes through the cache once in a round, in long runs.
+    /// Asks memory for where the runs start that a search of this reach will read.
     #[inline]
-    pub fn prefetch_through(&self, north: u32, asked: &mut usize) {
-        let nth = (north.saturating_sub(self.south) >> self.shift) as usize;
-        let Some(row) = self.rows.get(nth).or(self.rows.last()).filter(|row| row.bodies > 0) else { return };
-        let last_bucket = row.bucket(row.east);
-        let end = self.starts[last_bucket + 1] as usize;
-        if *asked > end + SWEPT_BACK {
-            *asked = end - row.bodies as usize;
+    pub fn prefetch_starts(&self, at: [u32; 2], reach: f32) {
+        for buckets in self.buckets(at, reach as u32 + 8).take(MOST_ROWS_PREFETCHED) {
+            prefetch(&self.starts[buckets.start]);
+            prefetch(&self.starts[buckets.end]);
         }
-        let start = (*asked).max(end.saturating_sub(SWEPT_BACK));
-        if start < end {
-            let bodies = start..end.min(start + MOST_PREFETCHED);
-            let first_bucket = last_bucket.saturating_sub((end - start) * last_bucket / end);
-            prefetch(&self.starts[first_bucket..last_bucket.min(first_bucket + bodies.len())]);
-            prefetch(&self.xs[bodies.clone()]);
-            prefetch(&self.ys[bodies.clone()]);
-            prefetch(&self.ids[bodies.clone()]);
-            *asked = bodies.end;
-            prefetch(&self.records[bodies]);
+    }
+
+    /// And, once that has come, for the runs.
+    #[inline]
+    pub fn prefetch_runs(&self, at: [u32; 2], reach: f32) {
+        for run in self.runs(at, reach as u32 + 8).take(MOST_ROWS_PREFETCHED) {
+            let bodies = run.len().min(MOST_PREFETCHED);
+            // A search reads whole vectors.
+            prefetch(&self.xs[run.start..][..bodies.next_multiple_of(SPARE_LANES)]);
+            prefetch(&self.ys[run.start..][..bodies.next_multiple_of(SPARE_LANES)]);
+            prefetch(&self.records[run.start..][..bodies]);
         }
     }
 
     /// The index of a body that is at most `steps` from `at` along each axis.
     #[inline]
     pub fn find(&self, body: BodyId, at: [u32; 2], steps: u32) -> Option<u32> {
-        dispatch!(Level::new(), simd => self.find_with(simd, body, at, steps))
+        self.runs(at, steps).find_map(|run| {
+            let nth = self.records[run.clone()].iter().position(|record| record.body() == body)?;
+            Some((run.start + nth) as u32)
+        })
     }
 
     /// Finds exactly the `count` others who are nearest to the body at index `own`, or all if there are fewer.
@@ -204,7 +243,7 @@ impl SpatialIndex {
         let square = dispatch!(Level::new(), simd => self.neighbours_with(simd, own, count, reach, found));
         let tied = found.indices().len() > count;
         if tied {
-            found.break_ties(count, square, &self.ids);
+            found.break_ties(count, square, &self.records);
         }
         Edge { square, tied }
     }
@@ -219,20 +258,6 @@ impl SpatialIndex {
     #[inline]
     pub fn ring(&self, at: Centre, squares: RangeInclusive<f32>, most: usize, found: &mut Neighbours) {
         dispatch!(Level::new(), simd => self.ring_with(simd, at, squares, most, found));
-    }
-
-    #[simd]
-    fn find_with<S: Simd>(&self, simd: S, body: BodyId, at: [u32; 2], steps: u32) -> Option<u32> {
-        for run in self.runs(at, steps) {
-            for first in run.step_by(S::u32s::LEN) {
-                let ids = S::u32s::from_slice(simd, &self.ids[first..][..S::u32s::LEN]);
-                let index = first + ids.simd_eq(body.0).to_bitmask().trailing_zeros() as usize;
-                if index < self.records.len().min(first + S::u32s::LEN) {
-                    return Some(index as u32);
-                }
-            }
-        }
-        None
     }
 
     #[simd]
@@ -274,7 +299,7 @@ impl SpatialIndex {
         self.scan(simd, at, squares, found);
         if found.indices().len() > most {
             let edge = if most == 0 { 0.0 } else { found.edge(simd, most, limit) };
-            found.break_ties(most, edge, &self.ids);
+            found.break_ties(most, edge, &self.records);
         }
     }
 
@@ -346,18 +371,19 @@ impl SpatialIndex {
         found.end();
     }
 
-    /// For each row, the bodies of the buckets that are within `steps` of `at` along each axis.
+    /// For each row, the buckets that are within `steps` of a place along each axis.
     #[inline(always)]
-    fn runs(&self, [x, y]: [u32; 2], steps: u32) -> impl Iterator<Item = Range<usize>> {
-        let row = |y: u32| (y.saturating_sub(self.south) >> self.shift) as usize;
-        let rows = row(y.saturating_sub(steps))..self.rows.len().min(row(y + steps) + 1);
-        self.rows.get(rows).unwrap_or_default().iter().map(move |row| {
-            let (west, east) = (x.saturating_sub(steps).max(row.west), (x + steps).min(row.east));
-            if west > east {
-                return 0..0;
-            }
-            self.starts[row.bucket(west)] as usize..self.starts[row.bucket(east) + 1] as usize
-        })
+    fn buckets(&self, [x, y]: [u32; 2], steps: u32) -> impl Iterator<Item = Range<usize>> {
+        let rows = self.row_of(y.saturating_sub(steps))..self.row_of(y + steps) + 1;
+        let rows = self.rows.get(rows).unwrap_or_default().iter();
+        rows.map(move |row| row.bucket(x.saturating_sub(steps))..row.bucket(x + steps) + 1)
+    }
+
+    /// Their bodies.
+    #[inline(always)]
+    fn runs(&self, at: [u32; 2], steps: u32) -> impl Iterator<Item = Range<usize>> {
+        self.buckets(at, steps)
+            .map(|buckets| self.starts[buckets.start] as usize..self.starts[buckets.end] as usize)
     }
 }
 
@@ -374,12 +400,36 @@ mod tests {
         let nearest = [16, 1024].map(|row_steps| {
             let (mut index, mut found) = (SpatialIndex::default(), Neighbours::default());
             records.reverse();
-            index.draw(records.iter(), Layout { row_steps, with_heights: false });
+            index.draw(&[(&records, 0)], Layout { row_steps, with_heights: false }, &mut Scratch::default());
             let own = index.find(BodyId(40), [200, 200], 0).unwrap();
             assert!(index.neighbours(own, 30, &mut 100.0, &mut found).tied);
-            std::collections::BTreeSet::from_iter(found.indices().iter().map(|&at| index.ids[at as usize]))
+            std::collections::BTreeSet::from_iter(
+                found.indices().iter().map(|&at| index.records[at as usize].body()),
+            )
         });
         assert_eq!(nearest[0], nearest[1]);
+    }
+
+    /// Only every third body is sampled, and the others stand all round those.
+    #[test]
+    fn those_who_stand_beyond_the_sample_are_found_and_find_their_nearest() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let view = |id: u32| {
+            let [x, y] = [0; 2]
+                .map(|_| if id.is_multiple_of(3) { random.u32(1_000..2_000) } else { random.u32(..2_800) });
+            Record::new(View { body: BodyId(id), x, y, ..View::default() })
+        };
+        let records = Vec::from_iter((0..5 * MOST_SAMPLED as u32 / 2).map(view));
+        let (mut index, mut found) = (SpatialIndex::default(), Neighbours::default());
+        index.draw(&[(&records, 0)], Layout { row_steps: 64, with_heights: false }, &mut Scratch::default());
+        for record in records.iter().step_by(101) {
+            let square =
+                |it: &Record| (0..2).map(|axis| it.at()[axis].abs_diff(record.at()[axis]).pow(2)).sum();
+            let mut truth: Vec<u32> = records.iter().map(square).collect();
+            let own = index.find(record.body(), record.at(), 0).unwrap();
+            let edge = index.neighbours(own, 30, &mut 10.0, &mut found);
+            assert_eq!(edge.square as u32, *truth.select_nth_unstable(30).1);
+        }
     }
 
     proptest! {
@@ -398,7 +448,7 @@ mod tests {
             let view = |id| View { body: BodyId(id), x: place(id), y: place(id), z: z(id), ..View::default() };
             let records: Vec<_> = (0..count).map(view).map(Record::new).collect();
             let (mut index, mut found, at) = (SpatialIndex::default(), Neighbours::default(), records[0].at());
-            index.draw(records.iter(), Layout { row_steps: 64, with_heights });
+            index.draw(&[(&records, 0)], Layout { row_steps: 64, with_heights }, &mut Scratch::default());
             let point = |it: &Record| [it.at()[0], it.at()[1], u32::from(it.view().z) / 50 * 128];
             let apart = |it: &Record, axis: usize| point(it)[axis].abs_diff(point(&records[0])[axis]);
             let square = |it: &Record| (0..2 + usize::from(with_heights)).map(|axis| apart(it, axis).pow(2)).sum();

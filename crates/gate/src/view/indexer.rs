@@ -26,6 +26,8 @@ use crate::Out;
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(25);
 /// An owner that has been silent for so long is called, and as often again.
 const CALL_AFTER: Duration = Duration::from_secs(1);
+/// Scenes that wait to be decoded. More would hold up the view that the last of them completes.
+const MOST_GATHERED: usize = 8;
 /// So many bodies are sampled, so often, to learn how dense the crowd is.
 const DENSITY_SAMPLES: usize = 16;
 const SAMPLE_EVERY_TICKS: u64 = 15;
@@ -182,6 +184,14 @@ impl Indexer {
         let Some(cluster_state) = &self.cluster_state else { return Time::NEVER };
         let provisional = self.provisional.next_wake(cluster_state.schedule, self.stride());
         provisional.min(self.finals.next_wake())
+    }
+
+    /// No view can be made of fewer scenes than this before [`Indexer::next_wake`], unless something else is heard. A wake
+    /// costs as much as decoding a lot does, so a shell lets that many gather.
+    pub fn scenes_awaited(&self) -> usize {
+        let Some(cluster_state) = &self.cluster_state else { return 1 };
+        let provisional = self.provisional.scenes_awaited(cluster_state.schedule, self.stride());
+        self.finals.scenes_awaited().into_iter().fold(provisional, usize::min).clamp(1, MOST_GATHERED)
     }
 
     fn stride(&self) -> u64 {

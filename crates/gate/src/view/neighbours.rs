@@ -1,6 +1,7 @@
 //! What a search of an index has found, and cutting that down to the nearest.
 
 use fearless_simd::prelude::*;
+use quayside_wire::Record;
 
 /// The most lanes that any processor's vectors have. Arrays are this much longer than what they hold, so
 /// that a whole vector can be read or written at any place in them.
@@ -109,18 +110,19 @@ impl Neighbours {
         self.end();
     }
 
-    /// Of those who are just at the `edge`, keeps the lowest `ids` that make up `count`. An index's own order would not do:
+    /// Of those who are just at the `edge`, keeps those with the lowest ids that make up `count`. An index's own order would not do:
     /// it differs from gate to gate, and two copies of a final scene must be the same.
     #[cold]
-    pub fn break_ties(&mut self, count: usize, edge: f32, ids: &[u32]) {
+    pub fn break_ties(&mut self, count: usize, edge: f32, records: &[Record]) {
         let found = || self.indices().iter().zip(&self.squares);
         let nearer = found().filter(|&(_, &square)| square < edge).count();
-        let mut ties =
-            Vec::from_iter(found().filter(|&(_, &square)| square == edge).map(|(&at, _)| ids[at as usize]));
+        let mut ties = Vec::from_iter(
+            found().filter(|&(_, &square)| square == edge).map(|(&at, _)| records[at as usize].body()),
+        );
         ties.sort_unstable();
         ties.truncate(count.saturating_sub(nearer));
         self.retain(|at, square| {
-            square < edge || (square == edge && ties.binary_search(&ids[at as usize]).is_ok())
+            square < edge || (square == edge && ties.binary_search(&records[at as usize].body()).is_ok())
         });
     }
 }

@@ -10,7 +10,7 @@ use quayside_cluster::protocol::packed::Packed;
 use quayside_wire::{FAR_EVERY, MAX_PERFORMERS, Record, Schedule, Time};
 use quayside_world::{BodyId, Tick};
 
-use super::index::{Layout, SpatialIndex};
+use super::index::{Layout, Scratch, SpatialIndex};
 use super::merged::{MergedScene, Sieve};
 use super::pool::Pool;
 
@@ -79,7 +79,8 @@ pub struct ProvisionalScenes {
     serial: u64,
     turn: usize,
     sieve: Sieve,
-    scratch: Vec<Record>,
+    scratch: Scratch,
+    in_turn: Vec<Record>,
     pool: Pool<ProvisionalView>,
 }
 
@@ -151,6 +152,14 @@ impl ProvisionalScenes {
         awaited.map(|held| held.origin.tick).min().is_some_and(|slowest| slowest >= tick)
     }
 
+    /// So many more scenes must come, at least, before a view is due sooner than [`ProvisionalScenes::next_wake`]. A lot that
+    /// will have been silent for too long by then is not counted.
+    pub fn scenes_awaited(&self, schedule: Schedule, stride: u64) -> usize {
+        let by = self.next_wake(schedule, stride);
+        let is_awaited = |held: &&HeldScene| by < held.heard + AWAITED_FOR && !held.records.is_empty();
+        self.lots.values().filter(is_awaited).filter(|held| held.origin.tick < self.round + stride).count()
+    }
+
     /// Whether there is a scene for this round that is not in the last view.
     fn has_news(&self) -> bool {
         self.lots.iter().any(|(lot, held)| self.drawn.get(lot) != Some(&held.for_round(self.round).0))
@@ -167,21 +176,24 @@ impl ProvisionalScenes {
         self.pool.fill(|view| {
             (view.serial, view.round, view.tick) = (self.serial, self.round, tick);
             view.lots.clone_from(&self.drawn);
-            view.everyone.draw_sifted(scenes, &mut self.sieve, layout);
+            view.everyone.draw_sifted(scenes, &mut self.sieve, layout, &mut self.scratch);
 
             // Every record is written, and the count advances only for those that are kept. A branch here would often
             // be mispredicted.
-            let mut count = 0;
-            self.scratch.resize(self.sieve.records().len(), Record::default());
-            for record in self.sieve.records() {
-                self.scratch[count] = *record;
-                count += usize::from(turn_of(record.body()) == self.turn);
-            }
-            view.in_turn
-                .draw(self.scratch[..count].iter(), Layout { row_steps: layout.row_steps * 2, ..layout });
-
+            let (everyone, mut count) = (view.everyone.index.records(), 0);
+            self.in_turn.resize(everyone.len(), Record::default());
             view.performers.clear();
-            view.performers.extend(self.sieve.records().iter().filter(|record| record.is_performer()));
+            let (in_turn, turn) = (&mut self.in_turn[..], self.turn);
+            for record in everyone {
+                in_turn[count] = *record;
+                count += usize::from(turn_of(record.body()) == turn);
+                if record.is_performer() {
+                    view.performers.push(*record);
+                }
+            }
+            let deeper = Layout { row_steps: layout.row_steps * 2, ..layout };
+            view.in_turn.draw(&[(&in_turn[..count], 0)], deeper, &mut self.scratch);
+
             view.performers.sort_unstable_by_key(Record::body);
             view.performers.truncate(MAX_PERFORMERS);
         })

@@ -3,8 +3,8 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
@@ -25,8 +25,17 @@ const MOST_UNCODED: usize = 90;
 /// The backend's end.
 pub struct CrowdThreads {
     feed: Sender<Feed>,
-    queued: Arc<AtomicUsize>,
+    queue: Arc<Queue>,
+    /// The indexer's is first.
     threads: [JoinHandle<()>; 2],
+}
+
+/// Of what waits for the indexer.
+#[derive(Default)]
+struct Queue {
+    length: AtomicUsize,
+    /// Scenes wake it only once they are so many. Each side writes its number before it reads the other's.
+    wakes_at: AtomicUsize,
 }
 
 impl CrowdThreads {
@@ -36,28 +45,33 @@ impl CrowdThreads {
         backend: Reporter,
     ) -> io::Result<CrowdThreads> {
         let ((feed, fed), (to_coder, uncoded)) = (mpsc::channel(), mpsc::sync_channel(MOST_UNCODED));
-        let queued = Arc::new(AtomicUsize::new(0));
+        let queue = Arc::<Queue>::default();
         let indexing =
-            Indexing { fed, queued: queued.clone(), frontends: frontends.clone(), to_coder, backend };
+            Indexing { fed, queue: queue.clone(), frontends: frontends.clone(), to_coder, backend };
         let threads = [
             spawn("indexer", Priority::Finality, move || indexing.run(&shared))?,
             spawn("coder", Priority::Players, move || code(&uncoded, &frontends))?,
         ];
-        Ok(CrowdThreads { feed, queued, threads })
+        Ok(CrowdThreads { feed, queue, threads })
     }
 
     pub fn feed(&self, feed: impl Iterator<Item = Feed>) -> anyhow::Result<()> {
-        for feed in
-            feed.filter(|it| !matches!(it, Feed::Scene(..)) || self.queued.load(Relaxed) < MOST_QUEUED)
-        {
-            self.queued.fetch_add(1, Relaxed);
+        let (Queue { length, wakes_at }, mut is_due) = (&*self.queue, false);
+        for feed in feed.filter(|it| !matches!(it, Feed::Scene(..)) || length.load(SeqCst) < MOST_QUEUED) {
+            let is_a_scene = matches!(feed, Feed::Scene(..));
+            length.fetch_add(1, SeqCst);
             self.feed.send(feed).map_err(|_| anyhow!("the thread that indexed the crowd has ended"))?;
+            is_due |= !is_a_scene || length.load(SeqCst) >= wakes_at.load(SeqCst);
+        }
+        if is_due {
+            self.threads[0].thread().unpark();
         }
         Ok(())
     }
 
     pub fn stop(self) -> anyhow::Result<()> {
         drop(self.feed);
+        self.threads[0].thread().unpark();
         self.threads.into_iter().try_for_each(JoinHandle::join).map_err(|_| anyhow!("a thread has panicked"))
     }
 }
@@ -75,7 +89,7 @@ fn spawn(
 
 struct Indexing {
     fed: Receiver<Feed>,
-    queued: Arc<AtomicUsize>,
+    queue: Arc<Queue>,
     frontends: Arc<[Mailbox]>,
     to_coder: SyncSender<Uncoded>,
     backend: Reporter,
@@ -91,15 +105,22 @@ impl Indexing {
         loop {
             stalls::before_rest(false);
             let (from, span) = (Instant::now(), indexer.next_wake().since(now()));
-            let first = match self.fed.recv_timeout(span) {
-                Err(RecvTimeoutError::Disconnected) => return Ok(()),
-                first => first.ok(),
-            };
+            let awaited = indexer.scenes_awaited();
+            self.queue.wakes_at.store(awaited, SeqCst);
+            if self.queue.length.load(SeqCst) < awaited {
+                thread::park_timeout(span);
+            }
             stalls::after_rest(from.checked_add(span));
+            // It is awake, and will look at the queue before it rests again.
+            self.queue.wakes_at.store(usize::MAX, SeqCst);
             let began = now();
-            for feed in first.into_iter().chain(self.fed.try_iter()).take(MOST_QUEUED) {
-                self.queued.fetch_sub(1, Relaxed);
-                indexer.hear(began, feed);
+            for _ in 0..MOST_QUEUED {
+                match self.fed.try_recv() {
+                    Ok(feed) => indexer.hear(began, feed),
+                    Err(TryRecvError::Empty) => break,
+                    Err(TryRecvError::Disconnected) => return Ok(()),
+                }
+                self.queue.length.fetch_sub(1, SeqCst);
             }
             let mut failure = None;
             // By the time at which it began to look: a scene that has come since is not overdue.

@@ -205,3 +205,38 @@ impl ProvisionalScenes {
 fn turn_of(body: BodyId) -> usize {
     body.0 as usize % FAR_EVERY
 }
+
+#[cfg(test)]
+mod tests {
+    use quayside_wire::View;
+
+    use super::*;
+
+    /// Lots are late at random, and now and then one falls silent or has nobody in it.
+    #[test]
+    fn no_view_is_due_before_the_awaited_scenes_have_come_or_its_time() {
+        let (schedule, id) = (Schedule { tick: Tick(1), starts: Time(1 << 50) }, AssignmentId(1));
+        let (mut random, mut sent) = (fastrand::Rng::with_seed(1), Vec::new());
+        for (tick, lot) in (1..600).flat_map(|tick| (0..12).map(move |lot| (Tick(tick), lot))) {
+            let at = schedule.start_of(tick) + Duration::from_millis(random.u64(10..40));
+            sent.extend(((tick.0 / 10 + u64::from(lot)) % 40 != 0).then_some((at, lot, tick)));
+        }
+        sent.sort_unstable();
+        let (mut scenes, mut awaited, mut until, mut wakes) = (ProvisionalScenes::default(), 0, Time(0), 0);
+        for &(now, lot, tick) in &sent {
+            let record = Record::new(View { body: BodyId(lot.into()), ..View::default() });
+            let records = vec![record; usize::from(!random.u8(..).is_multiple_of(64))].into();
+            scenes.hear(now, LotId(lot), Origin { node: NodeId(lot), assignment: id, tick }, records, id);
+            let layout = Layout { row_steps: 64, with_heights: false };
+            let views = std::iter::from_fn(|| scenes.index(now, schedule, 1, layout)).count();
+            if awaited > 1 && now < until {
+                assert_eq!(views, 0, "{awaited} were awaited in {tick:?}");
+                awaited -= 1;
+            } else {
+                (awaited, until) = (scenes.scenes_awaited(schedule, 1), scenes.next_wake(schedule, 1));
+                wakes += 1;
+            }
+        }
+        assert!(wakes < sent.len() / 3, "{wakes} wakes for {} scenes", sent.len());
+    }
+}

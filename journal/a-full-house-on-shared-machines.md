@@ -254,3 +254,7 @@ It does not show on one computer. Ten gates with their full load will do, so the
 
 **The host takes a core for up to 65 ms, and the guest's scheduler makes 200 of it.** That came in one episode of two seconds, on one machine of ten, and cost 23 of [the run's](../benchmarks/runs/shared-machines/n1-peak-fed-08a0e10c.json) 25 late ticks.
 [Real-time priority](who-goes-first.md#real-time-priority) removes the second part. [That run](../benchmarks/runs/shared-machines/n2-peak-fed-real-time-08a0e10c.json) is void, as a feeder fell behind, and had four late ticks while the crowd joined, when the host took one core for 195 ms.
+
+## The fifteenth question
+
+Bots now move with their player, and parts can have real-time priority. Does a full house pass with both, and what does the priority gain when every part has it? It is played with, without and with, on one set of the smaller machines.

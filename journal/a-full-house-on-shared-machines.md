@@ -258,3 +258,16 @@ It does not show on one computer. Ten gates with their full load will do, so the
 ## The fifteenth question
 
 Bots now move with their player, and parts can have real-time priority. Does a full house pass with both, and what does the priority gain when every part has it? It is played with, without and with, on one set of the smaller machines.
+
+**No. This set was as bad as the twelfth's, and both runs collapsed,** so the third was not played. A third of the 70 machines lost 40 to 80% of their time. That was bf693292, without link-time optimisation.
+
+| | [Every part in real time](../benchmarks/runs/shared-machines/o1-peak-real-time-bf693292.json) | [None](../benchmarks/runs/shared-machines/o2-peak-bf693292.json) |
+|---|---|---|
+| Late ticks; joins refused | 1,380; 1,791 | 883; 1,999 |
+| Median tick: sealed, stepped, final | 319, 631, 701 | 321, 331, 365 |
+| Players sent on | 8,973 | 45,427 |
+| The bots fell behind by, s | 31 | 9 |
+| Cores: gates, bots | 68, 56 | 61, 52 |
+
+Work did go where there was time, until there was none: the sound gates' machines used five of their six cores. Bots took half as much again as before, partly as each now has a connection of its own to its partner, where 250 shared one.
+The first run also has two breaches of P6, 12 s after the script's end, at bots that were half a minute behind.

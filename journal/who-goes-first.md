@@ -45,5 +45,7 @@ So gates' threads were given `SCHED_RR` by hand, for the second of two runs on o
 | Acknowledgement: p99, p99.9 | 66, 192 | 50, 76 |
 | An input is missing, at worst | 238 | 110 |
 
-That is one pair, and the hosts' worst seconds differ from run to run, so only the first two rows are sure. `real_time` does it for every part but the archives.
-It is off unless asked for, as on one computer an overloaded part would starve the bots, a browser and whatever else runs there.
+That is one pair, and the hosts' worst seconds differ from run to run, so only the first two rows are sure.
+
+**Giving it to every part failed.** On [a set whose machines were full](a-full-house-on-shared-machines.md#the-fifteenth-question), sim nodes kept the tunnel from its cores: its threads waited 2.9 cores' worth against 1.2, and the median tick was stepped at 631 ms against 331.
+So `real_time` is for gates alone, and is off unless asked for. Even a gate, once overloaded, starves its tunnel and the bots beside it.

@@ -57,7 +57,7 @@ struct PlanOptions {
     #[arg(long)]
     first_only_checks: bool,
     // Gains what `real_time` in cluster.toml does, and is off for the same reasons. See journal/who-goes-first.md.
-    /// Let the parts' urgent threads go before all others, if the machines run nothing else. It needs root or CAP_SYS_NICE
+    /// Let gates' threads go before all others on their machines. It needs root or CAP_SYS_NICE
     #[arg(long)]
     real_time: bool,
     /// How many machines run the log, the directors and the archives

@@ -26,7 +26,7 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
         misuse!("cannot make {}; give --data a folder that you can write to", data.display())
     })?;
     allow_many_sockets();
-    if launch.config.real_time && !matches!(me, Address::Archive(_)) {
+    if launch.config.real_time && matches!(me, Address::Gate(_)) {
         Priority::use_real_time();
     }
     let is_held = keep_to(data, me)?;

@@ -54,8 +54,8 @@ pub struct Config {
     /// The most bodies that a sim node is given on average, while there are nodes enough.
     pub bodies_per_node: Option<NonZeroU16>,
     // Gains a shorter tail: on shared hosts a gate's slowest round ended at 83 ms, not 559. Off, because it needs a privilege, and
-    // a busy part then leaves other programs no time. Turn it on where machines run nothing else. See journal/who-goes-first.md.
-    /// Threads that a tick or a frame waits for go before all ordinary ones of their machine.
+    // a busy gate then leaves other programs no time. Turn it on where gates' machines have cores to spare. See journal/who-goes-first.md.
+    /// Gates' threads go before all ordinary ones of their machine.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub real_time: bool,
     /// What every ticket's `aud` must name. Without it, no ticket may have one.

@@ -29,8 +29,10 @@ const LISTEN_AT_LEAST: Duration = Duration::from_secs(1);
 const LISTEN_AT_MOST: Duration = Duration::from_secs(30);
 /// What is left of a script by then is dropped, or its last inputs would have no time to be answered. The run is long void.
 pub const OVERRUN_AT_MOST: Duration = Duration::from_secs(10);
-/// A group that is behind reads its sockets again after this many milliseconds of script.
-const MOST_SCRIPT_IN_A_TURN: u64 = 8;
+/// A group that is behind plays only this many milliseconds of script before its links are up to date.
+const MOST_SCRIPT_BEFORE_LINKS: u64 = 8;
+/// It then plays as much as it can in this long, and reads its sockets again.
+const MOST_CATCHING_UP_IN_A_TURN: Duration = Duration::from_millis(2);
 /// And goes back to its script after this much reading, so that players are not taken for silent.
 const MOST_READING_IN_A_TURN: Duration = Duration::from_millis(30);
 
@@ -165,14 +167,23 @@ impl<'a> BotGroup<'a> {
     /// for it would have players repeat all their inputs, and put the thread further behind.
     fn do_what_is_due(&mut self, slot: &mut Slot<(u32, Due)>) -> io::Result<bool> {
         let present = self.clock.now().0 / 1000;
-        let last = self.line.next_moment().0 / 1000 + MOST_SCRIPT_IN_A_TURN;
+        let last = self.line.next_moment().0 / 1000 + MOST_SCRIPT_BEFORE_LINKS;
         while let Some(millisecond) = self.group_state.wheel.take(present, slot) {
             slot.prefetch();
             self.send(slot);
             self.line.take_turns_through(millisecond.min(last), &mut self.turns);
             self.play(slot, Time(millisecond * 1000 + 500))?;
         }
-        Ok(present <= last)
+        slot.clear();
+        let until = self.clock.now() + MOST_CATCHING_UP_IN_A_TURN;
+        while self.line.next_moment().0 / 1000 <= present {
+            if self.clock.now() >= until {
+                return Ok(false);
+            }
+            self.line.take_turns_through(self.line.next_moment().0 / 1000, &mut self.turns);
+            self.play(slot, Time(present * 1000 + 500))?;
+        }
+        Ok(true)
     }
 
     /// Each player hears what is `due_at` this time just before its turn, when it is in the cache anyway.

@@ -248,13 +248,16 @@ async fn play(config: &Config, player: PlayerId, count: &AtomicU64, over: &Atomi
             break body;
         }
     };
-    let (mut accepted, mut is_settled) = (Vec::new(), true);
+    let (mut accepted, mut has_stopped) = (Vec::new(), false);
     let (mut last_turn_began, mut had_cause) = (Instant::now(), false);
-    // The client makes a refused input again by itself, so a player stops only after a turn that gave it no cause.
-    while !(is_settled && over.load(Ordering::Relaxed)) {
+    // By itself the client makes an input again if it was refused, or is a walk that may have lapsed. So a player ends only
+    // once a stop has been accepted, or the log could have an input that was made just as they went.
+    while !has_stopped {
+        let stops = over.load(Ordering::Relaxed);
+        let intent = if stops { Intent::default() } else { Intent::new(Stance::Walk, 0, 65) };
         // Several at once, so that some are always on their way when a part goes.
         let began = Instant::now();
-        let [first, second, latest] = [0; 3].map(|_| client.act(Intent::new(Stance::Walk, 0, 65)));
+        let [first, second, latest] = [0; 3].map(|_| client.act(intent));
         let (earlier, latest) = (accepted_of([first, second]).await, accepted_of([latest]).await);
         let is_refused = latest.is_empty();
         let own = [earlier, latest].concat();
@@ -265,7 +268,7 @@ async fn play(config: &Config, player: PlayerId, count: &AtomicU64, over: &Atomi
         let has_cause = is_refused || last_turn_began.elapsed() > MAY_LAPSE_AFTER;
         assert!(made_again.is_empty() || has_cause || had_cause, "an input was made again for no reason");
         (last_turn_began, had_cause) = (began, has_cause);
-        is_settled = own.len() == 3 && made_again.is_empty();
+        has_stopped = stops && own.len() == 3 && made_again.is_empty();
         accepted.extend([own, accepted_of(made_again).await].concat());
     }
     accepted.sort();

@@ -54,7 +54,16 @@ The 2 s of an intent are a deadline, so a venue that is starved enough misses th
 
 P4 fails a run that is not void, so the first three let no run pass that failed before. An intent that never ends is P6 on any computer, as the waits are counted only over its 2.3 s.
 
+On a fleet the waits include the longest that a packet waited for its relay. One full house, whose bots were 31 s behind, had two intents end early after its script. Its record was not kept, so we do not know which wait it met.
+
+The waits are those of any gate, not only the player's. On a fleet with one starved machine a true breach is therefore listed under P4, with the same words.
+
 Still open: a queue beyond a bot's socket is in no record. And elections under 200 ms apart can still put a lapse off.
+
+## A test that raced with its own client
+
+Once, at a load of 250, a test on real processes found an input in the history of which its player knew nothing, 46 ticks after that player's last.
+The client makes a walk again after 1.5 s, and did so between the test's last look and its dropping the client. Every test with a crowd could meet this. Its players now end with a stop, which is never made again once it is accepted.
 
 ## The miss that must show
 

@@ -266,7 +266,7 @@ fn intents(
         violations.note(promise, (!recovering.touch(&before(at)) && !slow.touch(&before(at))).into(), || {
             format!(
                 "body {body} still tried to move at {:.1} s, 2 s after its player's last packet, and for {} ms more; \
-                 gates and replicas were held up for {} ms",
+                 word of them can have been held up for {} ms",
                 evidence.seconds(at),
                 end.since(at).as_millis(),
                 held_up.as_millis()
@@ -285,8 +285,8 @@ fn intents(
             (!slow.touch(&before(at)) && !gate_troubles.touch(&before(at))).into(),
             || {
                 format!(
-                    "the intent of body {body} was ended at {:.1} s, while its player was heard; gates and replicas were \
-                     held up for {} ms",
+                    "the intent of body {body} was ended at {:.1} s, while its player was heard; word of them can have \
+                     been held up for {} ms",
                     evidence.seconds(at),
                     held_up.as_millis()
                 )

@@ -84,8 +84,9 @@ impl<'a> Waits<'a> {
         side(self.worst(&spans, |part| self.has_work(part)), bots_wait_ms(&bots))
     }
 
-    /// For how long in `span`, by the parts' own records, what a player had said or left unsaid can have been kept from the log:
-    /// what the worst thread of a gate lost, and the worst of a replica, and the report that each new leader of a shard waits for.
+    /// For how long in `span`, by the records, what a player had said or left unsaid can have been kept from the log: the longest
+    /// that a bot's packet waited for its relay, what the worst thread of a gate lost, and the worst of a replica, and the report that
+    /// each new leader of a shard waits for.
     pub fn on_the_way_to_the_log(&self, span: &Range<Time>) -> Duration {
         let lost = |counts: fn(Address) -> bool| {
             let worst =
@@ -93,7 +94,9 @@ impl<'a> Waits<'a> {
             span.end.since(span.start).mul_f64(worst)
         };
         let elections = self.elections.iter().filter(|at| span.contains(at)).count() as u32;
-        lost(|part| matches!(part, Address::Gate(_)))
+        let relayed = self.evidence.record.total(|from, to| overlap(&(from..to), span)).relay_delay_ms;
+        Duration::from_secs_f64(relayed.max().unwrap_or(0.0) / 1000.0)
+            + lost(|part| matches!(part, Address::Gate(_)))
             + lost(|part| matches!(part, Address::Log(..)))
             + REPORT_HEARD_EVERY * elections
     }

@@ -107,6 +107,17 @@ fn an_intent_that_ends_early_is_lateness_only_if_reports_of_its_player_can_have_
 }
 
 #[test]
+fn an_intent_that_ends_while_bots_packets_wait_for_their_relay_is_no_wrong_answer() {
+    let lapse = Input { body: BodyId(7), number: InputNumber(0), intent: Intent::default() };
+    for (at_s, late_ms, breaches) in [(4.5, 250.0, [0, 1]), (4.5, 350.0, [1, 0]), (2.5, 350.0, [0, 1])] {
+        let mut show = Show::with_log(|log| log[AT + 1].inputs.push(lapse));
+        show.figures_at(at_s).relay_delay_ms = crate::record::Samples::from_iter([late_ms]);
+        let violations = show.check().violations;
+        assert_eq!([violations.count(4), violations.count(6)], breaches);
+    }
+}
+
+#[test]
 fn a_body_that_comes_long_after_its_player_gave_up_is_lateness_only_if_the_join_was_held_up() {
     for (held_up_s, breaches) in [(1.0, [0, 1]), (2.0, [1, 0])] {
         let mut show = Show::flawless();

@@ -24,11 +24,13 @@ const IN_A_ROW: u32 = (SLOW_AFTER.as_micros() / TICK.as_micros()) as u32;
 const SLOW_AT: Duration = GRAVE.saturating_mul(IN_A_ROW);
 /// To send on a newcomer costs little, so it takes less.
 const BEHIND_AT: Duration = SLOW_AT.checked_div(4).expect("four is not zero");
-/// Players who are in are moved only for lag that is this far beyond the bar.
-const BEARABLE: Duration = Duration::from_millis(5);
-/// A slow thread has asked all of them once the rest adds up to this: in 0.7 s if it is [`GRAVE`], and in 10 if it is 4 ms. So one that is
+/// Players who are in are moved only for the ticks that lag by more, which partners may have to cover. Short stalls cost them less than a move does.
+const BEARABLE: Duration = TICK;
+/// A slow thread has asked all of them once the rest adds up to this: in 10 s if one tick in ten is 13 ms over. So one that is
 /// slow only for having too much to do keeps what it can serve.
-const EMPTIED_BY: Duration = GRAVE.saturating_mul(20);
+const EMPTIED_BY: Duration = Duration::from_millis(400);
+/// Of its players, for one tick.
+const MOST_SHED: f32 = 0.05;
 /// No lag is worth a move unless it is this much more than another's. A slow thread also pays off this much in a tick, which takes 15 s.
 const MARGIN: Duration = Duration::from_millis(2);
 /// One pause says little of the next, so no more of its ticks count.
@@ -109,7 +111,7 @@ impl Lag {
         self.debt = (self.debt + lag.saturating_sub(bar).min(GRAVE)).saturating_sub(paid).min(SLOW_AT);
         self.is_slow = self.debt == SLOW_AT || (self.is_slow && !self.debt.is_zero());
         if self.is_slow {
-            let share = self.usual.saturating_sub(bar + BEARABLE).min(GRAVE).div_duration_f32(EMPTIED_BY);
+            let share = lag.saturating_sub(bar.max(BEARABLE)).div_duration_f32(EMPTIED_BY).min(MOST_SHED);
             self.to_shed.length = self.to_shed.length.saturating_add((share * u32::MAX as f32) as u32);
         }
     }
@@ -207,6 +209,19 @@ mod tests {
                 }
             });
         }
+    }
+
+    /// As on real shared machines.
+    #[test]
+    fn a_gate_that_loses_a_third_of_its_time_in_short_stalls_takes_no_newcomers_and_keeps_its_players() {
+        let hosts = |_, nth| if nth == 0 { Host(0.4, [5.0, 20.0]) } else { SOUND };
+        let (mut left, mut is_behind) = (Vec::from_iter((0..1000).map(BodyId)), false);
+        play(1, 1800, hosts, |_, lag| {
+            let batch = lag.take_batch();
+            left.retain(|&body| !batch.has(body));
+            is_behind = lag.timeliness() > Timeliness::InTime;
+        });
+        assert!(is_behind && left.len() >= 900, "{} are left", left.len());
     }
 
     #[test]

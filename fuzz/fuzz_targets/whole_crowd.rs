@@ -29,7 +29,7 @@ static SOUND: LazyLock<(Vec<u8>, Vec<u32>)> = LazyLock::new(|| {
             continue;
         };
         let (tick, pieces) = (coded.tick(), &coded);
-        let mut writer = CrowdWriter::new(Seat(0), 0, 0, tick, 1_100, &mut packet);
+        let mut writer = CrowdWriter::new(Seat(0), 0, Default::default(), tick, 1_100, &mut packet);
         for (kind, code) in [(PieceKind::Delta, Code::Usual), (PieceKind::Key, Code::Key)] {
             let bytes = &*pieces.bytes(code);
             writer.fragment(Fragment { tick, kind, offset: 0, is_last: true, bytes });

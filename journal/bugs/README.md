@@ -20,7 +20,6 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | Very detailed venues | `world` | `a_move_looks_at_few_of_hundreds_of_zones`, `a_move_looks_at_few_of_the_slabs_under_it`, `a_step_is_quick_in_a_nook_that_earlier_rules_have_packed` |
 | On three cores the doors let in a little too many | | **None.** It takes real cores: `twice-the-load.toml` |
 | The doors close after a fault | `simulator` | `the_doors_stay_open_while_lanes_catch_up_after_a_fault` |
-| An input that is copied to a dead partner is slow to be repeated | `simulator` | `an_input_that_is_copied_to_a_dead_partner_goes_to_the_players_own_gate_too` |
 | Catching up is slow on a lossy network | `simulator` | `a_long_stall_on_a_lossy_network_is_caught_up_with_in_two_seconds` |
 | A sudden flood of inputs | `simulator` | `an_overload_of_twenty_times_what_a_shard_can_do_makes_no_tick_late` |
 | The schedule restarts after a long stall | `simulator` | `the_schedule_holds_while_no_tick_is_final_for_25_seconds`, `the_schedule_holds_while_the_venue_waits_for_a_checkpoint` |

@@ -131,6 +131,7 @@ fn play(rig: &mut Rig, players: u32, milli: u32) {
                 serial: (milli * 3 / 100).saturating_sub(6) as u16,
                 waited_ms: 0,
                 came_ms: milli as u16,
+                bunched_ms: 0,
                 heard: u64::MAX,
             });
             let holdings = Some(Holdings::of(tick - 12, (tick - 41).through(tick - 12).map(Held::in_full)));

@@ -509,12 +509,6 @@ impl Frontend {
         });
     }
 
-    /// And for what a path that stood still has only now delivered, all at once: that of the last `delay`.
-    pub fn held_up(&mut self, now: Time, connection: ConnectionId, delay: Duration) {
-        self.connections
-            .for_players_on(connection, |player, _| player.traffic.make_up_for_a_delay(now, delay));
-    }
-
     pub fn status(&self) -> Status {
         // An input that is still unanswered is safe with its player, but may have come here first.
         let idle = self.connections.players.count() == 0

@@ -87,7 +87,8 @@ impl ToJs for Down<'_> {
             Down::Backlogged { for_ms } => tagged!("Backlogged", forMs: for_ms),
             Down::Frame(_) => unreachable!("frames need a reader"),
             Down::Crowd(it) => tagged! {
-                "Crowd", attempt: it.attempt, serial: it.serial, newest: it.newest, fragments: Js::list(it.fragments())
+                "Crowd", attempt: it.attempt, serial: it.serial, sent: it.sent.0, newest: it.newest,
+                fragments: Js::list(it.fragments())
             },
             Down::Left { body } => tagged!("Left", body: body),
             Down::Exact { tick, body, finding } => tagged!("Exact", ..finding, tick: tick, body: body),

@@ -24,6 +24,7 @@ impl FromJs for Watch {
             serial: it.get("serial"),
             waited_ms: it.get("waitedMs"),
             came_ms: it.get("cameMs"),
+            bunched_ms: it.get("bunchedMs"),
             heard: bigint(it, "heard"),
         };
         let holdings = |it: Js| Holdings {

@@ -32,7 +32,7 @@ pub use bytes::Malformed;
 pub use crowd::{
     Bend, CROWD_OWED_AFTER, Code, CodedTick, CrowdEncoder, CrowdLimits, CrowdPacket, CrowdWriter, Disc,
     District, FarView, Fine, FineLayer, Fragment, Held, Holdings, Level, MOST_OWED, Member, Notes, Passage,
-    Piece, PieceKind, Receipt, SAMPLE_EVERY, SLICES, Slice, Undecodable, Watch,
+    Piece, PieceKind, Receipt, SAMPLE_EVERY, SLICES, SendTime, Slice, Undecodable, Watch,
 };
 pub use cue::{
     Cue, CueDown, CueDraft, CueNumber, CueRefusal, CueUp, CueVerdict, ListPlace, MAX_CUE_DATA_BYTES,

@@ -27,6 +27,8 @@ export interface CrowdPacket {
   /** The low byte of the seat's attempt. */
   attempt: number;
   serial: number;
+  /** When the gate wrote it, in steps of 4 ms, modulo 256. */
+  sent: number;
   newest: number;
   fragments: Fragment[];
 }

@@ -10,6 +10,8 @@ export interface Receipt {
   waitedMs: number;
   /** When it came, by any steady clock, modulo 65,536. */
   cameMs: number;
+  /** The most by which a message has lately been quicker on its way than one before it. */
+  bunchedMs: number;
   heard: bigint;
 }
 

@@ -55,6 +55,17 @@ pub struct Estimate {
 }
 
 impl Estimate {
+    #[cfg(test)]
+    pub fn of_a_near_line(way: Duration) -> Estimate {
+        Estimate {
+            offset: 0,
+            is_far: false,
+            longest_way_up: way,
+            at_a_busy_gate: Duration::ZERO,
+            round_trip: 2 * way,
+        }
+    }
+
     pub fn venue_time(&self, now: Duration) -> Time {
         Time((now.as_micros() as u64).saturating_add_signed(self.offset))
     }

@@ -154,7 +154,7 @@ impl Session {
         }
         let (start, round_trip) = (out.len(), self.round_trip());
         if let Some(inputs) = self.inputs.as_mut().filter(|_| call.may_take_copies()) {
-            inputs.write_copies(now, self.viewing.has_lower_budget(), seat, out);
+            inputs.write_copies(now, &self.viewing, seat, out);
         }
         let asks = self.standby.ask(now, round_trip);
         if self.tells_partner_of_cues() {
@@ -315,7 +315,7 @@ impl Session {
             }
             (Duty::Covers, Some(inputs)) => {
                 let start = out.len();
-                inputs.write_copies(now, self.viewing.has_lower_budget(), seat, out);
+                inputs.write_copies(now, &self.viewing, seat, out);
                 // A partner is mostly replaced because it has died.
                 if !old.was_own && out.len() > start {
                     inputs.repeat_timely(now);

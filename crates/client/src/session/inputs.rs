@@ -13,6 +13,7 @@ use super::NEVER;
 use super::Platform;
 use super::clock::Estimate;
 use super::holding::Holding;
+use super::viewing::Viewing;
 
 /// The least time between an input and its repeat. Sooner, and both would often be lost together.
 const REPEAT_GAP: Duration = Duration::from_millis(5);
@@ -22,8 +23,8 @@ const LOOP_DELAY: Duration = Duration::from_millis(3);
 const COPY_AHEAD: Duration = Duration::from_millis(20);
 /// It rides in one more of the partner's packets, in case the first is lost.
 const MOST_COPIES: u8 = 2;
-/// For this long after an overdue answer, that packet is sent even if no other input needs one: the line loses packets or
-/// the gate stalls, and a far player learns of a stall too late to act on it.
+/// For this long after an overdue answer, that packet is sent even if no other input needs one, unless the line is known to lose few: the gate
+/// may be stalling, and a far player learns of a stall too late to act on it.
 const WARY_FOR: Duration = Duration::from_secs(10);
 /// With a longer round trip a lost frame is cause enough. Nearly every input's window has closed before its gate is found silent.
 const WARY_OF_LOSSES_ABOVE: Duration = Duration::from_millis(450);
@@ -176,7 +177,9 @@ impl Inputs {
     pub fn repeat_timely(&mut self, now: Duration) {
         let timely = self.unanswered.iter_mut().filter(|it| now < it.acted + INPUT_WINDOW);
         timely.for_each(|it| it.again = it.again.min(now));
-        self.due = self.due.min(now + REPEAT_GAP);
+        // Or an earlier input's answer would call it off.
+        self.repeat_at = self.repeat_at.min(now + REPEAT_GAP);
+        self.due = self.due.min(self.repeat_at);
     }
 
     /// Whether the latest input asks the body to move.
@@ -400,14 +403,15 @@ impl Inputs {
             .max(self.backlogged_until)
     }
 
-    pub fn write_copies(&mut self, now: Duration, has_lower_budget: bool, seat: Seat, out: &mut Vec<u8>) {
+    pub fn write_copies(&mut self, now: Duration, viewing: &Viewing, seat: Seat, out: &mut Vec<u8>) {
         if now < self.copies_due() {
             return;
         }
-        self.copy_again_at = if now < self.wary_until { now + REPEAT_GAP } else { NEVER };
+        self.copy_again_at =
+            if now < self.wary_until && !viewing.loses_few() { now + REPEAT_GAP } else { NEVER };
         // With no time to spare, a little jitter could make one copy late though the player's own gate had the input in time.
         let is_tight = |it: &Unanswered| it.last_chance == it.acted && now < it.acted + INPUT_WINDOW;
-        if !has_lower_budget && self.unanswered.back().is_some_and(is_tight) {
+        if !viewing.has_lower_budget() && self.unanswered.back().is_some_and(is_tight) {
             self.copy_again_at = now;
         }
         let mut copies = Vec::new();

@@ -5,6 +5,7 @@ use std::time::Duration;
 use quayside_wire::{CrowdPacket, Receipt, Seat, Up, Watch};
 use serde::{Deserialize, Serialize};
 
+use super::bunching::Bunching;
 use super::{AT_ONCE, NEVER};
 use crate::crowd::WholeCrowd;
 
@@ -18,6 +19,13 @@ const NEWS_GOES_AFTER: Duration = Duration::from_millis(100);
 const TELLINGS: u8 = 3;
 /// A message is taken for lost once one this much later has come.
 const OVERTAKEN_BY: u32 = 2;
+/// Shares of messages. If an input's one copy is lost no more often than the first, hardly any is lost just when it is needed.
+/// A line is taken to lose the second until about six seconds of messages say otherwise.
+const FEW_LOSSES: f32 = 0.012;
+const FIRST_GUESS_OF_LOSSES: f32 = 0.02;
+const LOSSES_OVER_MESSAGES: f32 = 256.0;
+/// A budget has room for a bunch of so many ms. A larger one is news, as the gate has only the rest of the second to make up for it.
+const BUNCH_THAT_FITS_MS: u16 = 48;
 
 /// A partner that covers is asked for the whole crowd once the player's gate has been silent for this long, and then as often.
 const STAND_IN_AFTER: Duration = Duration::from_millis(100);
@@ -46,6 +54,9 @@ pub struct Viewing {
     crowd: Option<Box<WholeCrowd>>,
     /// Of the present gate: the highest serial, when it came, and which of those before it have.
     heard: Option<(u16, Duration, u64)>,
+    bunching: Bunching,
+    /// The share of messages that have lately been lost.
+    losses: f32,
     told: Duration,
     /// How many more times news is to be told.
     tellings: u8,
@@ -65,6 +76,8 @@ impl Default for Viewing {
             camera: None,
             crowd: None,
             heard: None,
+            bunching: Bunching::default(),
+            losses: FIRST_GUESS_OF_LOSSES,
             told: Duration::ZERO,
             tellings: 0,
             has_asked: false,
@@ -76,7 +89,7 @@ impl Default for Viewing {
 
 impl Viewing {
     /// Of a `Watch`.
-    pub const MOST_BYTES: usize = 82;
+    pub const MOST_BYTES: usize = 84;
 
     pub fn set_budget(&mut self, kbit: u16) {
         (self.budget_kbit, self.has_asked, self.tellings) = (kbit, true, TELLINGS);
@@ -84,6 +97,10 @@ impl Viewing {
 
     pub fn has_lower_budget(&self) -> bool {
         self.budget_kbit < *Watch::BUDGETS_KBIT.end()
+    }
+
+    pub fn loses_few(&self) -> bool {
+        self.losses < FEW_LOSSES
     }
 
     pub fn set_wish(&mut self, wish: CrowdWish) {
@@ -104,7 +121,7 @@ impl Viewing {
     }
 
     pub fn on_new_gate(&mut self) {
-        (self.heard, self.tellings) = (None, TELLINGS);
+        (self.heard, self.bunching, self.tellings) = (None, Bunching::default(), TELLINGS);
     }
 
     /// What the gate was told before this, it had no seat for.
@@ -118,14 +135,25 @@ impl Viewing {
             return;
         }
         let (serial, came, heard) = self.heard.get_or_insert((u16::MAX, now, u64::MAX));
+        let known_ms = self.bunching.most_ms().max(BUNCH_THAT_FITS_MS);
         match packet.serial.wrapping_sub(*serial) as i16 {
             ahead @ 1.. => {
                 (*serial, *came, *heard) = (packet.serial, now, heard.unbounded_shl(ahead as u32) | 1);
                 let newly_overtaken = !u64::MAX.unbounded_shl(ahead as u32) << OVERTAKEN_BY;
-                self.tellings = if !*heard & newly_overtaken != 0 { TELLINGS } else { self.tellings };
+                let lost = (!*heard & newly_overtaken).count_ones();
+                self.tellings = if lost > 0 { TELLINGS } else { self.tellings };
+                self.losses += (lost as f32 - self.losses) / LOSSES_OVER_MESSAGES;
+                self.bunching.note(now, packet.sent, true);
             }
-            behind => *heard |= 1u64.unbounded_shl(behind.unsigned_abs().into()),
+            behind => {
+                let bit = 1u64.unbounded_shl(behind.unsigned_abs().into());
+                if !*heard & bit != 0 {
+                    self.bunching.note(now, packet.sent, false);
+                }
+                *heard |= bit;
+            }
         }
+        self.tellings = if self.bunching.most_ms() > known_ms { TELLINGS } else { self.tellings };
     }
 
     /// When it needs a packet of its own.
@@ -201,6 +229,7 @@ impl Viewing {
                 serial,
                 waited_ms: waited_ms(came),
                 came_ms: came.as_millis() as u16,
+                bunched_ms: self.bunching.most_ms(),
                 heard,
             }),
             holdings: self.crowd.as_ref().map(|crowd| crowd.holdings()),

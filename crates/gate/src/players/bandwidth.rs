@@ -13,6 +13,7 @@
 use std::time::Duration;
 
 use quayside_wire::{TICK, Time, Watch};
+use quayside_world::TICKS_PER_SECOND;
 
 /// What the primary's bucket holds on the lowest budget, and on the highest: a full packet and a reply. Other budgets lie on
 /// the line between, as each byte of depth costs one of rate.
@@ -48,6 +49,17 @@ const SECOND: Duration = Duration::from_secs(1);
 
 pub fn bytes_a_second(budget_kbit: u16) -> usize {
     usize::from(budget_kbit.clamp(*Watch::BUDGETS_KBIT.start(), *Watch::BUDGETS_KBIT.end())) * 125
+}
+
+/// The most that keeps each second within the `budget` as it arrives, if some hold so many ms more than a second's traffic.
+pub fn rate_that_may_bunch(budget: usize, bunched_ms: u16) -> usize {
+    (budget - depths(budget)[0]) * 1_000 / (1_000 + usize::from(bunched_ms))
+}
+
+/// The primary's and the backup's.
+fn depths(budget: usize) -> [usize; 2] {
+    let (lowest, highest) = (bytes_a_second(0), bytes_a_second(u16::MAX));
+    [DEPTH, BACKUP_DEPTH].map(|[least, most]| least + (most - least) * (budget - lowest) / (highest - lowest))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -284,10 +296,21 @@ impl BandwidthBudget {
         self.spare = (self.spare - bytes as i64 * BYTE).max(-most_owed);
     }
 
-    /// The same for all that was sent in so long, less what the ceiling has to spare.
-    pub fn make_up_for_a_delay(&mut self, now: Time, delay: Duration) {
-        let to_spare = if self.is_shared() { 0 } else { self.headroom() };
-        self.make_up_for(now, in_span(self.pace(), delay).saturating_sub(to_spare));
+    /// The player's path has bunched more than it had, from so many ms to so many. They have been `sent` so many bytes in each tick, for so long
+    /// since the part that was known. What they can do without makes up for all that is beyond the rate which would have fitted.
+    #[inline]
+    pub fn make_up_for_a_bunch(
+        &mut self,
+        now: Time,
+        bunches_ms: [u16; 2],
+        sent: impl Fn() -> (usize, Duration),
+    ) {
+        if bunches_ms[1] > bunches_ms[0] {
+            let (bytes, span) = sent();
+            let rate = (bytes * TICKS_PER_SECOND as usize).min(self.widest());
+            let excess = rate.saturating_sub(rate_that_may_bunch(self.budget(), bunches_ms[1]));
+            self.make_up_for(now, in_span(excess, span + Duration::from_millis(bunches_ms[0].into())));
+        }
     }
 
     /// What was spent at `spent` did not leave until `now`. So it made no room for what has come in meanwhile.
@@ -305,11 +328,8 @@ impl BandwidthBudget {
         std::mem::take(&mut self.tally).into()
     }
 
-    /// The primary's and the backup's.
     fn depths(&self) -> [usize; 2] {
-        let (lowest, highest) = (bytes_a_second(0), bytes_a_second(u16::MAX));
-        let above = self.budget() - lowest;
-        [DEPTH, BACKUP_DEPTH].map(|[least, most]| least + (most - least) * above / (highest - lowest))
+        depths(self.budget())
     }
 
     fn whole_rate(&self) -> usize {
@@ -337,7 +357,7 @@ impl BandwidthBudget {
 
     fn work_out_rates(&mut self) {
         let (backup, backup_depth) = match self.sharing == Sharing::WholeCrowd && self.is_full() {
-            true => (STANDING_IN * quayside_world::TICKS_PER_SECOND as usize, STANDING_IN + A_REPLY),
+            true => (STANDING_IN * TICKS_PER_SECOND as usize, STANDING_IN + A_REPLY),
             false => (self.backup_rate(), self.depths()[1]),
         };
         let (rates, depth) = match self.share {
@@ -465,7 +485,8 @@ mod tests {
         for now in (0..3_300).step_by(20).map(|ms| Time(ms * 1_000)) {
             traffic.grant(now, Share::Primary, Time::NEVER, Sharing::FinalTicks);
             if now == stall.end {
-                traffic.make_up_for_a_delay(now, stall.end.since(stall.start));
+                traffic.make_up_for_a_bunch(now, [0, 300], || (1_200, stall.end.since(stall.start)));
+                traffic.set_limits(300, Some(rate_that_may_bunch(bytes_a_second(300), 300)));
             }
             let bytes = traffic.spare(now);
             traffic.spend(now, bytes);

@@ -154,6 +154,13 @@ impl Congestion {
             .is_some_and(|sent| i32::from(millis(arrived).wrapping_sub(sent.at_ms) as i16) > longest_ms)
     }
 
+    /// The usual bytes of the messages that no receipt has told of yet, and the age of the first.
+    pub fn unreceipted(&self, now: Time) -> (usize, Duration) {
+        let age_ms = self.sent.front().map_or(0, |sent| millis(now).wrapping_sub(sent.at_ms) as i16);
+        let bytes: usize = self.sent.iter().map(|sent| usize::from(sent.bytes)).sum();
+        (bytes / self.sent.len().max(1), Duration::from_millis(age_ms.max(0) as u64))
+    }
+
     /// Serials rise by one.
     #[inline]
     pub fn note_sent(&mut self, now: Time, serial: u16, bytes: usize) {
@@ -326,7 +333,8 @@ mod tests {
             {
                 let heard = came.iter().fold(0, |all, it| all | 1u64.unbounded_shl((serial - it.0).into()));
                 let (waited_ms, came_ms) = ((now - at) as u16, (clock + at) as u16);
-                let receipt = Receipt { serial, waited_ms, came_ms, heard: heard & (line.heard)(now) };
+                let receipt =
+                    Receipt { serial, waited_ms, came_ms, bunched_ms: 0, heard: heard & (line.heard)(now) };
                 up.push((now + (line.delay_ms)(now) + random.u64(..30), receipt));
                 next_receipt = now + random.u64(200..300);
                 came.retain(|it| it.0 + 64 > serial);

@@ -514,7 +514,8 @@ mod tests {
             for tick in ticks.by_ref().take(60 * SLICES as usize) {
                 encoder.encode(tick, everyone(tick).iter()).into_iter().for_each(|it| pieces.add(it.into()));
                 let mut packet = Vec::new();
-                let mut writer = CrowdWriter::new(Seat(0), 0, 0, pieces.newest(), room, &mut packet);
+                let mut writer =
+                    CrowdWriter::new(Seat(0), 0, Default::default(), pieces.newest(), room, &mut packet);
                 sender.note_room(writer.room());
                 sender.fill(&pieces, Some(at), 0, &mut writer);
             }

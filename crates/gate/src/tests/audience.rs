@@ -26,6 +26,8 @@ pub struct Line {
     pub kbit: Option<usize>,
     /// The share of packets that have a byte of the whole crowd changed.
     pub damage: f64,
+    /// The way down stands still until then.
+    pub held_until: Time,
 }
 
 /// Since it was last taken.
@@ -40,6 +42,8 @@ pub struct Seen {
     pub finals: BTreeMap<Tick, Duration>,
     /// As the gate sent them, with overheads.
     pub packets: Vec<(Time, usize)>,
+    /// The same as they arrived.
+    pub arrivals: Vec<(Time, usize)>,
     /// In frames, keys, deltas, and bends with the fine layer.
     pub bytes: [usize; 4],
     pub grid_runs: usize,
@@ -128,7 +132,8 @@ impl Viewer {
     }
 
     fn carry(&mut self, mut now: Time, is_up: bool, mut packet: Vec<u8>) {
-        let Line { delay, jitter, loss, burstiness, kbit, damage } = self.line;
+        let Line { delay, jitter, loss, burstiness, kbit, damage, held_until } = self.line;
+        now = if is_up { now } else { now.max(held_until) };
         if let Some(kbit) = kbit.filter(|_| !is_up) {
             if self.line_free > now + BUFFER {
                 return;
@@ -172,6 +177,7 @@ impl Viewer {
                 rig.say_bytes(self.connection, &packet);
                 continue;
             }
+            self.seen.arrivals.push((now, packet.len() + OVERHEAD));
             let _ = self.session.receive(uptime(now), &packet, |event| {
                 if let Event::Venue(venue) = &event {
                     self.seen.venues.push(venue.blocks.len());

@@ -10,7 +10,7 @@ use quayside_cluster::protocol::message::Lane;
 use quayside_wire::{District, FarView, Fine, Holdings, Receipt, Seat, Up, View, Watch};
 use quayside_world::{Body, BodyId, Place, Tick};
 
-use super::audience::{Line, Seen, Viewer, quantile, watch};
+use super::audience::{Line, Seen, Viewer, most_kbit, quantile, watch};
 use super::crowd::Crowd;
 use super::frames::assert_consecutive;
 use super::rig::{Rig, SCHEDULE, ms};
@@ -73,6 +73,48 @@ fn everyone_is_drawn_truly_through_loss_from_near_and_far_in_one_packet_a_tick()
         assert_eq!(seen.bytes[1], 0, "what was lost is sent again, and needs no key");
     }
     viewers.iter().for_each(|viewer| viewer.assert_holds_the_truth(&rig));
+}
+
+/// The way down stands still for so long, again and again.
+fn stand_still(rig: &mut Rig, viewers: &mut [Viewer], stall_ms: u64, every_ms: u64, times: u32) {
+    for _ in 0..times {
+        viewers.iter_mut().for_each(|viewer| viewer.line.held_until = rig.now + ms(stall_ms));
+        watch(rig, viewers, ms(every_ms), 10);
+    }
+}
+
+/// Only they are sent all that fits. The further away they are, the less of the second is left once their gate knows.
+#[test]
+fn no_second_brings_a_newcomer_more_than_their_budget_though_their_path_stands_still() {
+    let crowd = Crowd::scattered(1, 1, &[(30_000, [2.0, 2.0, 90.0, 90.0])]);
+    for (stall_ms, every_ms, times) in [(70, 1_700, 1), (130, 1_700, 1), (130, 430, 4), (200, 1_700, 1)] {
+        let mut rig = Rig::new(crowd.clone(), 2);
+        let mut viewers = [(1, 5), (2, 60), (3, 150), (4, 300)]
+            .map(|(player, delay)| Viewer::new(&mut rig, player, line(delay)));
+        watch(&mut rig, &mut viewers, ms(2_500), 1_000);
+        stand_still(&mut rig, &mut viewers, stall_ms, every_ms, times);
+        for Viewer { seen, line, .. } in &viewers {
+            let (sent, came) = (seen.most_kbit(), most_kbit(&seen.arrivals, ms(1_000)));
+            assert!(
+                sent >= 265 && came <= 300,
+                "{stall_ms} ms, {:?} away: {came} kbit of {sent}",
+                line.delay
+            );
+        }
+    }
+}
+
+#[test]
+fn a_path_that_stands_still_costs_nothing_to_a_player_whose_budget_has_room_for_the_bunch() {
+    let frames_bytes = [0, 150].map(|stall_ms| {
+        let mut rig = venue();
+        let mut viewers = [Viewer::new(&mut rig, 1, Line { delay: ms(30), ..Line::default() })];
+        seen_after(&mut rig, &mut viewers, ms(7_000), ms(0));
+        stand_still(&mut rig, &mut viewers, stall_ms, 2_500, 2);
+        viewers[0].seen.bytes
+    });
+    let [sound, held] = frames_bytes;
+    assert!(held[0] >= sound[0] && held[2] == sound[2], "{sound:?}, {held:?}");
 }
 
 /// As on slow machines. A round that is late is then not soon followed by another.
@@ -331,6 +373,7 @@ fn a_player_who_lies_in_every_watch_keeps_under_the_ceiling_and_costs_others_not
                 serial,
                 waited_ms: random.u16(..),
                 came_ms: random.u16(..),
+                bunched_ms: random.u16(..),
                 heard: random.u64(..),
             }),
             holdings: Some(Holdings {

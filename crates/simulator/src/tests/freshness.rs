@@ -22,7 +22,6 @@ fn median(show: &Summary, stage: fn(&Passage) -> Duration) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "were slow to reach their own gate")]
 fn an_input_that_is_copied_to_a_dead_partner_goes_to_the_players_own_gate_too() {
     let kill = Fault::plain(ms(6000), Harm::Kill, Victim::Part(Address::Gate(GateId(1))), ms(4000));
     let line = Some((ms(80)..ms(130), ms(10), 0.05));

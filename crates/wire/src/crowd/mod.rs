@@ -30,7 +30,7 @@ pub use self::coded::{CodedTick, Piece};
 pub use self::districts::District;
 pub use self::encoder::{CrowdEncoder, CrowdLimits};
 pub use self::fine::{Disc, Fine, FineLayer};
-pub use self::message::{CrowdPacket, CrowdWriter, Fragment, Holdings, PieceKind, Receipt, Watch};
+pub use self::message::{CrowdPacket, CrowdWriter, Fragment, Holdings, PieceKind, Receipt, SendTime, Watch};
 pub use self::notes::{Notes, Passage};
 pub use self::pieces::{Code, Held};
 pub use self::slice::{Member, Slice, Undecodable};

@@ -19,13 +19,11 @@ struct Path {
     one_way_ms: u64,
     loss: f64,
     kbit_per_s: u64,
-    /// For this long it delivers nothing to the player, and then all that it has held.
-    stall_ms: u64,
     /// From 10 s on it grows this much longer each way, by a fifth of the time that passes.
     grows_ms: u64,
 }
 
-const SOUND: Path = Path { one_way_ms: 50, loss: 0.0, kbit_per_s: 10_000, stall_ms: 0, grows_ms: 0 };
+const SOUND: Path = Path { one_way_ms: 50, loss: 0.0, kbit_per_s: 10_000, grows_ms: 0 };
 
 struct End {
     host: Host,
@@ -34,7 +32,6 @@ struct End {
     sent: VecDeque<(Instant, Vec<u8>)>,
     path_free_at: Instant,
     packets: usize,
-    hold_ups: Vec<Duration>,
 }
 
 impl End {
@@ -45,14 +42,12 @@ impl End {
             sent: VecDeque::new(),
             path_free_at: now,
             packets: 0,
-            hold_ups: Vec::new(),
         }
     }
 
     fn hear(&mut self, now: Instant, peer: &mut End, mut tell: impl FnMut(Event<'_>)) {
         while let Some((_, packet)) = peer.sent.pop_front_if(|(arrives, _)| *arrives <= now) {
             self.host.deliver(now, address(), &packet, &mut tell);
-            self.hold_ups.extend(self.host.connection.as_mut().and_then(|it| it.take_hold_up(now, now)));
         }
     }
 
@@ -103,9 +98,9 @@ fn connect(start: Instant) -> (End, End) {
     (gate, player)
 }
 
-/// Returns the age of each frame that arrived, beyond the path's own delay, the player's packets, the hold-ups
-/// that the gate noticed, and the longest that the player went without a frame.
-fn watch_over(path: Path) -> (Vec<u64>, usize, Vec<Duration>, u64) {
+/// Returns the age of each frame that arrived, beyond the path's own delay, the player's packets,
+/// and the longest that the player went without a frame.
+fn watch_over(path: Path) -> (Vec<u64>, usize, u64) {
     let (start, mut random) = (Instant::now(), fastrand::Rng::with_seed(1));
     let (mut gate, mut player) = connect(start);
 
@@ -116,9 +111,6 @@ fn watch_over(path: Path) -> (Vec<u64>, usize, Vec<Duration>, u64) {
         let path =
             Path { one_way_ms: path.one_way_ms + path.grows_ms.min(ms.saturating_sub(10_000) / 5), ..path };
         gate.hear(now, &mut player, |_| {});
-        if (20_000..20_000 + path.stall_ms).contains(&ms) {
-            gate.sent.iter_mut().take(1).for_each(|(arrives, _)| *arrives = now + Duration::from_millis(1));
-        }
         player.hear(now, &mut gate, |event| {
             if let Event::Message(frame, _) = event {
                 longest_silence = longest_silence.max(ms - std::mem::replace(&mut last_frame, ms));
@@ -133,7 +125,7 @@ fn watch_over(path: Path) -> (Vec<u64>, usize, Vec<Duration>, u64) {
         player.speak(now, ms, None, path, &mut random);
     }
     ages.sort_unstable();
-    (ages, player.packets, gate.hold_ups, longest_silence)
+    (ages, player.packets, longest_silence)
 }
 
 #[test]
@@ -149,8 +141,7 @@ fn loss_on_a_long_path_costs_only_the_frames_that_are_lost_and_few_acknowledgeme
 
 #[test]
 fn a_path_that_is_too_narrow_skips_frames_and_builds_no_endless_queue() {
-    let (ages, _, hold_ups, _) = watch_over(Path { kbit_per_s: 150, ..SOUND });
-    assert!(hold_ups.len() <= 1, "{hold_ups:?}");
+    let (ages, ..) = watch_over(Path { kbit_per_s: 150, ..SOUND });
     assert!((FRAMES / 2..FRAMES * 2 / 3).contains(&ages.len()), "{}", ages.len());
     // A full window takes most of a second to pass at this rate. Without it, the queue would only grow.
     assert!(ages[ages.len() - 1] < 1_000, "{} ms", ages[ages.len() - 1]);
@@ -174,17 +165,6 @@ fn a_path_that_grows_longer_costs_frames_only_for_a_few_seconds() {
         // After 300 ms a client begins to doubt its gate.
         assert!(ages.len() > FRAMES - 60 && silence_ms < 300);
     }
-}
-
-#[test]
-fn a_path_that_stands_still_is_noticed_once_and_a_sound_one_never() {
-    let hold_ups = |stall_ms| watch_over(Path { stall_ms, ..SOUND }).2;
-    assert!(hold_ups(0).is_empty());
-    assert!(
-        matches!(hold_ups(300)[..], [delay] if (260..=460).contains(&delay.as_millis())),
-        "{:?}",
-        hold_ups(300)
-    );
 }
 
 /// The work of reading a host's name grows with the square of its length.

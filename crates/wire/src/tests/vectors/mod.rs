@@ -138,7 +138,8 @@ fn up(message: Up) -> Value {
         Up::StandBy { ticket } => json!({ "kind": "StandBy", "ticket": ticket }),
         Up::Watch(it) => json!({
             "kind": "Watch", "attempt": it.attempt, "budget_kbit": it.budget_kbit, "wants_crowd": it.wants_crowd, "camera": it.camera,
-            "receipt": it.receipt.map(|it| json!({ "serial": it.serial, "waited_ms": it.waited_ms, "came_ms": it.came_ms, "heard": wide(it.heard) })),
+            "receipt": it.receipt.map(|it| json!({ "serial": it.serial, "waited_ms": it.waited_ms, "came_ms": it.came_ms,
+                "bunched_ms": it.bunched_ms, "heard": wide(it.heard) })),
             "holdings": it.holdings.map(|it| json!({ "newest": wide(it.newest.0), "ages": it.ages, "young": it.young.to_string(),
                 "districts": it.districts.map(|both| both.map(|(district, slices)| [district.0, slices])) })),
         }),
@@ -206,7 +207,7 @@ fn down(message: Down, frames: &mut FrameReader) -> Value {
                 "tick": wide(it.tick.0), "piece": format!("{:?}", it.kind), "offset": it.offset, "is_last": it.is_last, "hex": hex(it.bytes),
             }));
             json!({
-                "kind": "Crowd", "attempt": it.attempt, "serial": it.serial, "newest": wide(it.newest.0),
+                "kind": "Crowd", "attempt": it.attempt, "serial": it.serial, "sent": it.sent.0, "newest": wide(it.newest.0),
                 "fragments": fragments.collect::<Value>(),
             })
         }

@@ -76,7 +76,7 @@ pub fn vectors() -> Value {
         assert_eq!(Slice::decode(tick, key, None).unwrap().checksum(), slice.checksum());
         let mut packet = Vec::new();
         let disc = pieces.fine.disc([9_600, 3_200], 4);
-        let radius = CrowdWriter::new(Seat(0), 0, 0, tick, 1_000, &mut packet).fine(
+        let radius = CrowdWriter::new(Seat(0), 0, Default::default(), tick, 1_000, &mut packet).fine(
             pieces,
             District::WHOLE,
             disc,

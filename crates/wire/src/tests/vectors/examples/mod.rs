@@ -60,7 +60,13 @@ pub fn up() -> Examples {
             Up::Watch(Watch {
                 wants_crowd: true,
                 camera: Some([12_800, 3_000]),
-                receipt: Some(Receipt { serial: 300, waited_ms: 12, came_ms: 40_000, heard: !4 }),
+                receipt: Some(Receipt {
+                    serial: 300,
+                    waited_ms: 12,
+                    came_ms: 40_000,
+                    bunched_ms: 70,
+                    heard: !4,
+                }),
                 holdings: Some(Holdings::of(
                     TICK,
                     [Held::in_full(TICK - 1), Held::without_history(TICK - 35)].into_iter(),
@@ -201,7 +207,7 @@ pub fn down() -> Examples {
         ),
         (
             "the whole crowd",
-            vec![141, 0, 0, 18, 0, 2, 44, 1, 0xd0, 0x8c, 1, 0xf9, 9, 0x90, 1, 2, 0, 7, 8, 4, 1, 2, 3],
+            vec![141, 0, 0, 19, 0, 2, 44, 1, 250, 0xd0, 0x8c, 1, 0xf9, 9, 0x90, 1, 2, 0, 7, 8, 4, 1, 2, 3],
         ),
         ("frames that are written against those before them", confirmed_frames()),
         one("ready", Down::Ready),
@@ -225,7 +231,10 @@ pub fn malformed() -> Examples {
         ("a frame with no attempt", vec![134, 0, 0, 0, 0]),
         ("a list that is longer than its frame", vec![134, 0, 0, 4, 0, 1, 2, 2, 0]),
         ("a scene of others that is to be kept", vec![134, 0, 0, 3, 0, 1, 10, 0]),
-        ("a fragment that is longer than its message", vec![141, 0, 0, 8, 0, 2, 44, 1, 2, 0x11, 2, 0, 7]),
+        (
+            "a fragment that is longer than its message",
+            vec![141, 0, 0, 9, 0, 2, 44, 1, 250, 2, 0x11, 2, 0, 7],
+        ),
         ("text that is not UTF-8", vec![138, 0, 0, 1, 0, 0xff]),
     ]
 }

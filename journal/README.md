@@ -156,6 +156,8 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Admitting against room](admitting-against-room.md): places, the median machine, and relief that stops.
 - [One failure detector for the directors](one-failure-detector.md): a vote in place of four guesses, and why eight others stay.
 - [A starved gate](a-starved-gate.md): which symptoms were the product's, and which those of frozen bots.
+- [Needless cover](needless-cover.md): fewer ticks sent twice, heartbeats, copies and moves, and the rounds that began without their view.
+- [A path that bunches](a-path-that-bunches.md): why players received more than their budget, and why only they can measure that.
 - [A slow gate](a-slow-gate.md): one measure of lag against a gate's partners, which moves newcomers, partners and players.
 - [Relieving a gate](relieving-a-gate.md): moving players off a slow machine.
 - [A starved gate](a-starved-gate.md): joins that got no answer, and a loop that woke itself.

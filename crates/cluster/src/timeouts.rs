@@ -74,6 +74,8 @@ const _: () = {
 
 /// From the tick's start. A gate that keeps up has sent it by [`FINAL_WITHIN`], and the limit at a player is 500 ms.
 pub const SENT_BY: Duration = FINAL_WITHIN.saturating_add(Duration::from_millis(30));
+/// A partner sends a tick that a gate has in hand only if that has not said by now that it has sent it. A round may begin just before [`SENT_BY`].
+pub const COVERED_BY: Duration = SENT_BY.saturating_add(Duration::from_millis(25));
 /// A gate's heartbeats to its partners come with each tick, and this often while there are none.
 pub const GATE_HEARTBEAT_EVERY: Duration = Duration::from_millis(45);
 /// How long a partner's word that it is not covering holds.
@@ -90,7 +92,7 @@ const _: () = {
         "a partner would cover ticks that a sound gate is only holding for the next frame"
     );
     assert!(
-        micros(SENT_BY) + micros(TICK) < 500_000,
+        micros(COVERED_BY) + micros(TICK) < 500_000,
         "a covered tick would be older than a player is promised (P4)"
     );
     assert!(

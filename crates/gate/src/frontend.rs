@@ -520,6 +520,7 @@ impl Frontend {
             players,
             silent: self.silent,
             sent,
+            in_hand: self.egress.in_hand(),
             offered: self.egress.offered(),
             busy_percent: self.egress.at_full_pace(self.busy_percent),
             is_short_of_time: self.egress.is_short_of_time(),

@@ -16,6 +16,8 @@ pub struct Gate {
     /// Until these times the indexer and the coder do not run, as when their turns are long.
     pub indexer_waits_until: Time,
     pub coder_waits_until: Time,
+    /// It has missed a turn for that.
+    is_indexer_held: bool,
     indexer: Indexer,
     coder: Coder,
     uncoded: Vec<Uncoded>,
@@ -30,6 +32,7 @@ impl Gate {
             backend: Backend::new(layout, me, frontends),
             indexer_waits_until: Time::default(),
             coder_waits_until: Time::default(),
+            is_indexer_held: false,
             indexer: Indexer::default(),
             coder: Coder::default(),
             uncoded: Vec::new(),
@@ -54,6 +57,7 @@ impl Gate {
     /// The turns of all but the frontends.
     pub fn wake_behind(&mut self, now: Time, out: &mut Out) {
         self.update_frontends(now);
+        self.is_indexer_held = now < self.indexer_waits_until;
         let Gate { backend, frontends, indexer, coder, uncoded, .. } = self;
         let mut publish = |snapshot| {
             let update = Update::Snapshot(snapshot);
@@ -104,7 +108,8 @@ impl Part for Gate {
     }
 
     fn next_wake(&self) -> Time {
-        let behind = self.backend.next_wake().min(self.indexer.next_wake().max(self.indexer_waits_until));
+        let indexer = if self.is_indexer_held { Time::default() } else { self.indexer.next_wake() };
+        let behind = self.backend.next_wake().min(indexer.max(self.indexer_waits_until));
         self.frontends.iter().map(Frontend::next_wake).fold(behind, Time::min)
     }
 

@@ -4,11 +4,11 @@
 //! help, as that costs a round trip. So the partner decides, one final tick at a time, and *covers* a tick if
 //!
 //! - the player's gate has not said that it heard of the tick, [`HEARD_WITHIN`] after the partner did, or sooner near the deadline; or
-//! - it has not said that each of its threads has had a round with the tick, [`OFFERED_WITHIN`] after that; or
-//! - it has not said that it sent the tick even to those who save ticks up, by [`SENT_BY`].
+//! - it has not said that each of its threads has the tick in hand, [`IN_HAND_WITHIN`] after the partner heard of it; or
+//! - it has not said that it sent the tick even to those who save ticks up, by [`COVERED_BY`].
 //!
-//! A wrong guess costs only bytes: final state is the same from any gate, and a gate leaves room under the
-//! player's ceiling whenever it has not just heard that its partner is quiet.
+//! A wrong guess does no wrong: final state is the same from any gate, and a gate leaves room under the player's ceiling whenever
+//! it has not just heard that its partner is quiet. But it costs a packet for each player, and that room. See `journal/needless-cover.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
@@ -19,7 +19,7 @@ use quayside_cluster::Address;
 use quayside_cluster::protocol::address::GateId;
 use quayside_cluster::protocol::message::{GateHeartbeat, Partners, Relief};
 use quayside_cluster::timeouts::{
-    GATE_HEARTBEAT_EVERY, LAG_BELIEVED_FOR, LOST_AFTER, MOST_LAG, QUIET_FOR, SENT_BY,
+    COVERED_BY, GATE_HEARTBEAT_EVERY, LAG_BELIEVED_FOR, LOST_AFTER, MOST_LAG, QUIET_FOR,
 };
 use quayside_wire::{FINAL_WITHIN, Schedule, TICK, Time};
 use quayside_world::Tick;
@@ -29,10 +29,11 @@ use super::Out;
 /// Ticks are announced about 330 ms after they start. Stepping in must come well before 400, so that a
 /// gate which wakes up later than that is never the first to send the tick (P4).
 const HEARD_WITHIN: Duration = Duration::from_millis(25);
-/// Time to index a tick, to wait half a tick for provisional state, and for a round that takes a whole one. A thread that takes longer has stalled.
-const OFFERED_WITHIN: Duration = Duration::from_millis(60);
-/// A tick that is announced late is not any gate's fault, and each gets this long to send it.
-const SENT_WITHIN: Duration = Duration::from_millis(70);
+/// Time to hear of a tick, to index it, and to say so with the next. A thread that takes longer has stalled. A tick that is announced late is
+/// not any gate's fault, and each gets this long to send it too.
+const IN_HAND_WITHIN: Duration = Duration::from_millis(70);
+/// From one busy gate to another.
+const A_HEARTBEATS_WAY: Duration = Duration::from_millis(15);
 /// It says that it is covering until it has not for this long, by when its players' buckets have filled again.
 const COVERING_FOR: Duration = Duration::from_millis(100);
 /// Or one that is this far behind with final ticks.
@@ -134,8 +135,10 @@ pub struct Own<'a> {
     /// All of its threads are.
     pub is_short_of_time: bool,
     pub sent: Tick,
-    /// By its slowest thread, and its quickest.
-    pub offered: [Tick; 2],
+    /// By its slowest thread.
+    pub in_hand: Tick,
+    /// By its quickest.
+    pub offered: Tick,
     pub overloaded: bool,
     pub lag: Duration,
     pub has_room: bool,
@@ -143,16 +146,25 @@ pub struct Own<'a> {
     pub address: Option<&'a str>,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Final {
+    tick: Tick,
+    /// No partner has heard of it sooner.
+    announced: Time,
+    heard: Time,
+}
+
 #[derive(Debug, Default)]
 pub struct Peers {
     peers: BTreeMap<GateId, Peer>,
     regulars: Vec<GateId>,
     first_heard: Option<Tick>,
-    /// The latest final ticks, and when we heard of each.
-    recent: VecDeque<(Tick, Time)>,
+    recent: VecDeque<Final>,
     /// What the last heartbeats said had been heard and sent, and when they left.
     told: (Tick, Tick, Time),
-    told_offered: Tick,
+    told_in_hand: Tick,
+    /// When a partner would step in for lack of news that there is.
+    news_due: Option<Time>,
     /// Players may lack some of the ticks after this one. Until then, heartbeats tell of no progress.
     torn: Option<(Tick, Time)>,
     judges_from: Time,
@@ -161,11 +173,11 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn hear_final(&mut self, now: Time, tick: Tick) {
+    pub fn hear_final(&mut self, now: Time, tick: Tick, announced: Time) {
         if tick > self.heard() {
             self.first_heard.get_or_insert(tick);
             self.recent.drain(..self.recent.len().saturating_sub(RECENT_TICKS - 1));
-            self.recent.push_back((tick, now));
+            self.recent.push_back(Final { tick, announced: announced.min(now), heard: now });
         }
     }
 
@@ -179,8 +191,7 @@ impl Peers {
         let peer = self.peers.entry(from).or_default();
         let has_gone_on = heartbeat.sent > std::mem::replace(&mut peer.claimed, heartbeat.sent);
         peer.claimed_heard = peer.claimed_heard.max(heartbeat.heard);
-        let is_sending =
-            heartbeat.offered[1] > std::mem::replace(&mut peer.claimed_offered, heartbeat.offered[1]);
+        let is_sending = heartbeat.offered > std::mem::replace(&mut peer.claimed_offered, heartbeat.offered);
         peer.went_on = if has_gone_on || is_sending { now } else { peer.went_on };
         let was_stuck =
             peer.stuck_since.take_if(|_| has_gone_on).is_some_and(|it| now >= it + PLAYERS_WAIT_FOR);
@@ -223,7 +234,7 @@ impl Peers {
     pub fn wake(&mut self, now: Time, schedule: Schedule, mut own: Own, out: &mut Out) -> Option<PeerTable> {
         self.torn.take_if(|(_, until)| now >= *until);
         own.sent = self.torn.map_or(own.sent, |(whole, _)| own.sent.min(whole));
-        own.offered[0] = self.torn.map_or(own.offered[0], |(whole, _)| own.offered[0].min(whole));
+        own.in_hand = self.torn.map_or(own.in_hand, |(whole, _)| own.in_hand.min(whole));
         self.regulars
             .iter()
             .for_each(|&gate| self.peers.entry(gate).or_default().wanted_until = now + PARTING);
@@ -242,15 +253,18 @@ impl Peers {
         if told_at > Time::default() && now >= told_at + PLAYERS_WAIT_FOR {
             self.judges_from = now + HEARD_AGAIN_WITHIN;
         }
-        // What has been sent is told with the next tick that is heard of, unless a partner might step in before then.
-        let has_gone_on = |told: Tick, latest: Tick| told != latest && told.next() < heard;
+        // Progress is told with the next tick that is heard of, unless a partner might step in before then.
+        let untold =
+            |told: Tick, latest: Tick| self.recent.iter().find(|it| told < it.tick && it.tick <= latest);
+        let in_hand_due = untold(self.told_in_hand, own.in_hand).map(|it| it.announced + IN_HAND_WITHIN);
+        let sent_due = untold(told_sent, own.sent).map(|it| schedule.start_of(it.tick) + COVERED_BY);
+        self.news_due = in_hand_due.into_iter().chain(sent_due).min().map(|due| due - A_HEARTBEATS_WAY);
         if stepped_in
             || heard != told_heard
-            || has_gone_on(self.told_offered, own.offered[0])
-            || has_gone_on(told_sent, own.sent)
+            || self.news_due.is_some_and(|due| now >= due)
             || now >= told_at + GATE_HEARTBEAT_EVERY
         {
-            (self.told, self.told_offered) = ((heard, own.sent, now), own.offered[0]);
+            (self.told, self.told_in_hand, self.news_due) = ((heard, own.sent, now), own.in_hand, None);
             for (&gate, peer) in &self.peers {
                 peer.heartbeat(now, (self.first_heard, heard), own)
                     .into_iter()
@@ -271,11 +285,14 @@ impl Peers {
 
     pub fn next_wake(&self) -> Time {
         let heartbeat = if self.peers.is_empty() { Time::NEVER } else { self.told.2 + GATE_HEARTBEAT_EVERY };
-        self.next_cover.unwrap_or(Time::NEVER).min(heartbeat)
+        self.next_cover
+            .into_iter()
+            .chain(self.news_due.filter(|_| !self.peers.is_empty()))
+            .fold(heartbeat, Time::min)
     }
 
     fn heard(&self) -> Tick {
-        self.recent.back().map_or(Tick::OPENING, |&(tick, _)| tick)
+        self.recent.back().map_or(Tick::OPENING, |it| it.tick)
     }
 }
 
@@ -286,23 +303,26 @@ impl Peer {
         &mut self,
         now: Time,
         schedule: Schedule,
-        recent: &VecDeque<(Tick, Time)>,
+        recent: &VecDeque<Final>,
         is_short_of_time: bool,
     ) -> Option<Time> {
         let covered = self.we_cover.clone().filter(|run| *run.end() >= self.last.sent);
         let done = covered.as_ref().map_or(self.last.sent, |run| *run.end());
-        let deadlines = recent.iter().filter(|&&(tick, _)| tick > done).filter_map(|&(tick, heard)| {
-            let unsent = || match self.last.offered[0] < tick {
-                true => heard + OFFERED_WITHIN,
-                false => (schedule.start_of(tick) + SENT_BY).max(heard + SENT_WITHIN),
-            };
-            // Half of the time that is left is for sending. Once the tick is late whoever sends it, there is no hurry.
-            let left = Some((schedule.start_of(tick) + FINAL_WITHIN).since(heard)).filter(|it| !it.is_zero());
-            let patience = if is_short_of_time { OFFERED_WITHIN } else { HEARD_WITHIN };
-            let unheard = heard + left.map_or(patience, |left| patience.min(left / 2));
-            let due = if self.last.heard < tick { Some(unheard) } else { (!is_short_of_time).then(unsent) };
-            Some((tick, due?))
-        });
+        let deadlines =
+            recent.iter().filter(|it| it.tick > done).filter_map(|&Final { tick, heard, .. }| {
+                let unsent = || match self.last.in_hand < tick {
+                    true => heard + IN_HAND_WITHIN,
+                    false => (schedule.start_of(tick) + COVERED_BY).max(heard + IN_HAND_WITHIN),
+                };
+                // Half of the time that is left is for sending. Once the tick is late whoever sends it, there is no hurry.
+                let left =
+                    Some((schedule.start_of(tick) + FINAL_WITHIN).since(heard)).filter(|it| !it.is_zero());
+                let patience = if is_short_of_time { IN_HAND_WITHIN } else { HEARD_WITHIN };
+                let unheard = heard + left.map_or(patience, |left| patience.min(left / 2));
+                let due =
+                    if self.last.heard < tick { Some(unheard) } else { (!is_short_of_time).then(unsent) };
+                Some((tick, due?))
+            });
         let overdue = deadlines.clone().filter(|&(_, due)| due <= now).map(|(tick, _)| tick).max();
         let next = deadlines.filter(|&(tick, _)| Some(tick) > overdue).map(|(_, due)| due).min();
         if let Some(last) = overdue {
@@ -325,6 +345,7 @@ impl Peer {
             first_heard,
             heard,
             sent: own.sent,
+            in_hand: own.in_hand,
             offered: own.offered,
             covered: self.we_cover.clone(),
             is_covering: now < self.covering_until,

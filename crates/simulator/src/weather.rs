@@ -30,6 +30,8 @@ pub enum Tenant {
     AnyReplica,
     Machine(MachineId),
     Part(Address),
+    /// Only that thread of the gate.
+    Indexer(GateId),
 }
 
 impl Steal {
@@ -44,6 +46,16 @@ impl Steal {
     /// One replica of the log after another stalls, for any time from a moment to most of a second.
     pub fn one_replica_at_a_time() -> Vec<Steal> {
         vec![Steal { from: Tenant::AnyReplica, stall_ms: 10..600, gap_ms: 50..150 }]
+    }
+
+    /// A gate of a full house on a shared machine. Its indexer is busy for half of the time, and the whole
+    /// process loses this `share` of it, in short stalls.
+    pub fn at_a_full_house(gate: GateId, share: f64) -> [Steal; 2] {
+        let gap_ms = 1..(25.0 * (1.0 - share) / share) as u64;
+        [
+            Steal { from: Tenant::Indexer(gate), stall_ms: 5..(20.0 + 60.0 * share) as u64, gap_ms: 1..25 },
+            Steal { from: Tenant::Part(Address::Gate(gate)), stall_ms: 5..20, gap_ms },
+        ]
     }
 
     /// As on rented machines: two lose half of their time, and a third of all lose a tenth.
@@ -64,9 +76,9 @@ impl Steal {
 pub struct Stolen(Vec<Range<Duration>>);
 
 impl Stolen {
-    /// Every host draws all of the show's stalls, from a generator of their own, and keeps those that strike it.
-    pub fn from(host: &Host, script: &Script) -> Stolen {
-        let (rng, mut stalls) = (&mut SimRng::seed_from_u64(script.seed.rotate_left(17)), Vec::new());
+    /// Every host draws all of the show's stalls, from a generator of their own, and keeps those that strike it, and those that strike only its indexer.
+    pub fn from(host: &Host, script: &Script) -> [Stolen; 2] {
+        let (rng, mut stalls) = (&mut SimRng::seed_from_u64(script.seed.rotate_left(17)), [vec![], vec![]]);
         let draw = |ms: &Range<u64>, rng: &mut SimRng| {
             Duration::from_micros(rng.random_range(1000 * ms.start..1000 * ms.end))
         };
@@ -84,12 +96,14 @@ impl Stolen {
                     Tenant::AnyReplica => replicas.choose(rng) == Some(&host.address),
                     Tenant::Machine(machine) => host.machine == machine,
                     Tenant::Part(part) => host.address == part,
+                    Tenant::Indexer(gate) => host.address == Address::Gate(gate),
                 };
-                stalls.extend(strikes.then_some(onset..end));
+                stalls[usize::from(matches!(steal.from, Tenant::Indexer(_)))]
+                    .extend(strikes.then_some(onset..end));
                 onset = end + draw(&steal.gap_ms, rng);
             }
         }
-        Stolen::in_order(stalls)
+        stalls.map(Stolen::in_order)
     }
 
     /// A thread that loses this `share` of its time. A machine that loses more does so in longer stalls.

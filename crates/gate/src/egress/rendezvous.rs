@@ -27,7 +27,8 @@ impl Rendezvous {
     /// The provisional view of this `round` is ready. Returns the round to start, unless it waits, which it does until `latest` at most.
     pub fn meet(&mut self, now: Time, round: Tick, latest: Time, schedule: Schedule) -> Option<Tick> {
         let next = self.newest.next();
-        let is_near = |age| (now - TICK / 2..now + TICK / 2).contains(&(schedule.start_of(next) + age));
+        let is_near =
+            |age| (now - TICK / 2..latest.min(now + TICK / 2)).contains(&(schedule.start_of(next) + age));
         let until = if self.usual_age.is_some_and(is_near) { latest.min(now + TICK * 2 / 3) } else { now };
         self.held.get_or_insert((round, next, until));
         let (held, ..) = self.held.take_if(|(_, awaited, until)| self.newest >= *awaited || now >= *until)?;

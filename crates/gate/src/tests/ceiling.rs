@@ -25,6 +25,7 @@ struct Pair {
     gates: [Rig; 2],
     /// Heartbeats from each of them are lost until then.
     unheard_until: [Time; 2],
+    heartbeats: usize,
     is_seated: bool,
     inputs: u32,
     /// With each input, players ask both gates for every final tick that is kept.
@@ -36,8 +37,14 @@ impl Pair {
     fn new() -> Pair {
         let crowd = Crowd::scattered(1, 1, &[(6_000, [2.0, 2.0, 35.0, 30.0])]);
         let gates = [0, 1].map(|id| Rig::of_gate(GateId(id), crowd.clone(), 2));
-        let mut pair =
-            Pair { gates, unheard_until: Default::default(), is_seated: false, inputs: 0, is_greedy: false };
+        let mut pair = Pair {
+            gates,
+            unheard_until: Default::default(),
+            heartbeats: 0,
+            is_seated: false,
+            inputs: 0,
+            is_greedy: false,
+        };
         for (rig, other) in pair.gates.iter_mut().zip([1, 0]) {
             rig.tell(
                 Address::Director(DirectorId(0)),
@@ -78,6 +85,7 @@ impl Pair {
                 let rig = &mut self.gates[own];
                 rig.run(next.since(rig.now));
                 let mut said: Vec<Message> = std::mem::take(&mut rig.to_gates);
+                self.heartbeats += said.len();
                 said.retain(|_| next >= self.unheard_until[own]);
                 said.into_iter().for_each(|it| self.gates[other].tell(Address::Gate(GateId(own as u16)), it));
             }
@@ -218,6 +226,31 @@ fn a_thread_that_wakes_does_not_rely_on_a_partner_that_has_only_undertaken_to_co
         pair.run(ms(810));
     }
     assert!((ms(420)..ms(500)).contains(&oldest_final(&pair)), "{:?}", oldest_final(&pair));
+}
+
+/// As at a full house on shared machines: a tick is announced at 340 ms, and now and then indexed just too late for the round at 381.
+#[test]
+fn a_tick_that_only_waits_for_its_round_is_not_covered_and_only_a_late_one_takes_a_second_heartbeat() {
+    let mut pair = Pair::new();
+    for rig in &mut pair.gates {
+        (rig.announce_after, rig.predict_after) = (|_| ms(340), |_| ms(48));
+    }
+    pair.run(ms(1_000));
+    pair.gates.iter_mut().for_each(|rig| rig.packets.clear());
+    let first = pair.gates[0].tick() - 9;
+    pair.heartbeats = 0;
+    for tick in first.through(first + 59) {
+        pair.run((SCHEDULE.start_of(tick) + ms(339)).since(pair.now()));
+        pair.gates[0].gate.indexer_waits_until =
+            SCHEDULE.start_of(tick) + ms(if tick.0 % 4 == 0 { 388 } else { 0 });
+        pair.run(ms(if tick.0 % 4 == 0 { 50 } else { 0 }));
+    }
+    assert_eq!(pair.finals(1, 1), BTreeSet::new());
+    assert!(
+        oldest_final(&pair) < ms(425) && pair.heartbeats <= 2 * 62 + 15,
+        "{} heartbeats",
+        pair.heartbeats
+    );
 }
 
 /// P4 goes by when the gate that first sends a tick has heard of it.

@@ -346,6 +346,50 @@ fn a_thread_that_stalls_through_a_round_sends_its_tick_with_the_next_and_in_the_
     assert!(rig.packets.len() + 10 <= ticks.len(), "{} packets", rig.packets.len());
 }
 
+/// As at a full house: the indexer begins when the slowest lot's time is up, and takes 8 ms. A round takes 12.
+#[test]
+fn no_player_skips_a_provisional_tick_for_the_time_that_it_takes_to_index() {
+    let mut rig = small_venue();
+    rig.admit(1..=24);
+    (rig.predict_after, rig.packet_cost) = (|_| ms(49), ms(1) / 2);
+    rig.run(ms(500));
+    rig.packets.clear();
+    for tick in (rig.tick() + 1).through(rig.tick() + 60) {
+        rig.run((SCHEDULE.start_of(tick) + ms(48)).since(rig.now));
+        rig.gate.indexer_waits_until = SCHEDULE.start_of(tick) + ms(if tick.0 % 3 == 0 { 58 } else { 51 });
+    }
+
+    for player in 1..=24 {
+        let own = rig.scenes(player).filter(|(_, scene)| matches!(scene.tier, Tier::Own { .. }));
+        let (ages, ticks): (Vec<_>, Vec<_>) =
+            own.map(|(at, scene)| (at.since(SCHEDULE.start_of(scene.tick)), scene.tick)).unzip();
+        assert_consecutive(&ticks, 58);
+        assert!(ages.iter().all(|&age| age <= ms(75)), "{ages:?}");
+    }
+}
+
+#[test]
+fn a_round_that_a_thread_stalls_through_costs_the_farther_bodies_no_turn() {
+    let turns = [0, 45].map(|stall_ms| {
+        let mut rig = Rig::new(Crowd::scattered(1, 1, &[(600, [2.0, 2.0, 20.0, 20.0])]), 1);
+        rig.admit([1]);
+        rig.packets.clear();
+        for _ in 0..10 {
+            rig.run(SCHEDULE.start_of(rig.tick() + 2).since(rig.now) + ms(15));
+            rig.starved_until = rig.now + ms(stall_ms);
+            rig.run(ms(50));
+        }
+        let farther = rig.scenes(1).filter(|(_, scene)| scene.tier == Tier::Farther);
+        farther.map(|(_, scene)| (scene.tick, scene.count())).unzip()
+    });
+    let [(ticks, counts), (stalled_ticks, stalled_counts)]: [(Vec<_>, Vec<_>); 2] = turns;
+    assert_consecutive(&ticks, 29);
+    assert_eq!(stalled_ticks, ticks);
+    let [bodies, stalled_bodies] = [counts, stalled_counts].map(|it| it.iter().sum::<usize>());
+    // This player confirms no frame, so two ticks fill their bucket.
+    assert!(100 * stalled_bodies >= 95 * bodies, "{stalled_bodies} of {bodies}");
+}
+
 #[test]
 fn a_tick_that_a_lot_sends_too_late_for_its_round_goes_with_the_next() {
     let mut rig = small_venue();

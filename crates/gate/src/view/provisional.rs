@@ -22,7 +22,7 @@ const AWAITED_FOR: Duration = Duration::from_millis(120);
 /// After this long its bodies are taken out of the view, rather than shown standing still.
 const SHOWN_FOR: Duration = Duration::from_secs(2);
 /// Until this long after its start, a tick that a player has skipped goes with the next. The guard on its age is 100 ms.
-pub const WORTH_SHOWING_FOR: Duration = Duration::from_millis(90);
+pub const WORTH_SHOWING_FOR: Duration = Duration::from_millis(96);
 /// So that a record's age fits its byte.
 const MOST_TICKS_BEHIND: u64 = 200;
 
@@ -31,6 +31,8 @@ const MOST_TICKS_BEHIND: u64 = 200;
 pub struct ProvisionalView {
     /// Counts the views, from 1.
     pub serial: u64,
+    /// That of the first view for its round.
+    pub first_serial: u64,
     /// The tick whose frames it is meant for.
     pub round: Tick,
     /// The newest lot's. Each record's age counts back from it.
@@ -77,6 +79,8 @@ pub struct ProvisionalScenes {
     /// The last tick to have been shown, or to have had nothing to show.
     round: Tick,
     serial: u64,
+    /// Of the first view for this round.
+    first_serial: u64,
     turn: usize,
     sieve: Sieve,
     scratch: Scratch,
@@ -128,7 +132,7 @@ impl ProvisionalScenes {
         }
         let is_worth_showing = stride == 1 && now < schedule.start_of(self.round) + WORTH_SHOWING_FOR;
         if !(is_worth_showing && self.would_skip_a_scene()) {
-            self.round = next;
+            (self.round, self.first_serial) = (next, self.serial + 1);
             self.turn = (self.turn + usize::from(self.has_news())) % FAR_EVERY;
         }
         self.has_news().then(|| self.draw(now, layout))
@@ -175,6 +179,7 @@ impl ProvisionalScenes {
         self.serial += 1;
         self.pool.fill(|view| {
             (view.serial, view.round, view.tick) = (self.serial, self.round, tick);
+            view.first_serial = self.first_serial;
             view.lots.clone_from(&self.drawn);
             view.everyone.draw_sifted(scenes, &mut self.sieve, layout, &mut self.scratch);
 

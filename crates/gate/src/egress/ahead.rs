@@ -6,20 +6,29 @@ use quayside_world::Tick;
 use crate::players::Players;
 use crate::view::SpatialIndex;
 
-/// Each step reads only what the step before asked for, a frame earlier. `next` is a place in the order of frames.
-/// A frame asks for the runs of its later searches itself, as a processor that asks for too much at once has to wait.
-#[inline]
-pub fn look_ahead(players: &Players, next: usize, indexes: [&SpatialIndex; 3], tick: Tick) {
-    players.prefetch_in_order(next + 2);
-    players.prefetch_history(next + 1, tick);
-    if let Some(row) = players.in_order(next + 1) {
-        row.viewer.iter().for_each(|viewer| viewer.prefetch());
-        for (range, index) in [row.sight.near, row.sight.far, row.sight.finals].into_iter().zip(indexes) {
-            range.at.into_iter().for_each(|at| index.prefetch_starts(at, range.reach));
+/// How far a round has got through each index.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LookAhead {
+    asked: [usize; 3],
+}
+
+impl LookAhead {
+    /// Each step reads only what the step before asked for, a frame earlier. `next` is a place in the order of frames.
+    #[inline]
+    pub fn step(&mut self, players: &Players, next: usize, indexes: [&SpatialIndex; 3], tick: Tick) {
+        players.prefetch_in_order(next + 2);
+        players.prefetch_history(next + 1, tick);
+        if let Some(row) = players.in_order(next + 1) {
+            row.viewer.iter().for_each(|viewer| viewer.prefetch());
+            let ranges = [row.sight.near, row.sight.far, row.sight.finals];
+            for nth in 0..indexes.len() {
+                if let Some([_, y]) = ranges[nth].at {
+                    indexes[nth].prefetch_through(y + ranges[nth].reach as u32, &mut self.asked[nth]);
+                }
+            }
         }
-    }
-    if let Some(row) = players.in_order(next) {
-        row.viewer.iter().for_each(|viewer| viewer.prefetch_queues());
-        row.sight.near.prefetch(indexes[0]);
+        if let Some(viewer) = players.in_order(next).and_then(|row| row.viewer.as_deref()) {
+            viewer.prefetch_queues();
+        }
     }
 }

@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 
 use super::backpressure::Backpressure;
 use crate::Out;
+use crate::prefetch::prefetch;
 
 /// A leader that has answered nothing for this long may be gone, so the other replicas are asked.
 const SUSPECT_AFTER: Duration = Duration::from_millis(20);
@@ -45,6 +46,8 @@ const SHARE_OF_THE_FREE: usize = 64;
 const SHARES_COUNT_FROM: usize = MOST_UNANSWERED / (SHARE_OF_THE_FREE + 1);
 /// For so many inputs, however few are unanswered.
 const ROOM_KEPT: usize = 256;
+/// A batch's memory is asked for so many inputs before it is written.
+const WRITTEN_AHEAD: usize = 4;
 
 #[derive(Debug)]
 struct Unanswered {
@@ -140,6 +143,8 @@ impl Relay {
             self.count_share(key.0);
         }
         self.batch.extend((!is_absorbed).then_some(submitted));
+        // The backend's core had this memory last.
+        self.batch.spare_capacity_mut().get(WRITTEN_AHEAD).into_iter().for_each(prefetch);
     }
 
     /// One more of this body's is unanswered.

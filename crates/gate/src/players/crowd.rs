@@ -242,7 +242,8 @@ impl CrowdSender {
 
     #[inline(never)]
     fn fill_in_order(&mut self, pieces: &PieceRing, serial: u16, writer: &mut CrowdWriter) -> bool {
-        self.spares.retain(|span| pieces.newest().since(span.tick) <= LONGEST_WAIT);
+        let is_stale = |span: &mut Span| pieces.newest().since(span.tick) > LONGEST_WAIT;
+        while self.spares.pop_front_if(is_stale).is_some() {}
         while let Some(span) =
             self.second_copies.pop_front_if(|span| serial.wrapping_sub(span.serial) as i16 >= 0)
         {
@@ -274,6 +275,7 @@ impl CrowdSender {
                 self.spares.push_front(rest);
                 return false;
             }
+            while self.spares.pop_front_if(is_stale).is_some() {}
         }
         true
     }

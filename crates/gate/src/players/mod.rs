@@ -123,6 +123,18 @@ impl Players {
         self.covers[slot.0 as usize]
     }
 
+    /// For a pass through all slots, which reads no row of those whose own gate this is.
+    #[inline]
+    pub fn covered_at(&mut self, slot: Slot) -> Option<Player<'_>> {
+        const AHEAD: usize = 8;
+        let later = slot.0 as usize + AHEAD;
+        if self.covers.get(later) == Some(&true) {
+            prefetch(&self.sessions[later]);
+            prefetch(&self.cold[later]);
+        }
+        if self.is_covered_only(slot) { self.at(slot) } else { None }
+    }
+
     /// Every slot that has been in use, by number. Unlike [`Players::order`], sorting does not disturb it.
     pub fn slots(&self) -> usize {
         self.taken.len()

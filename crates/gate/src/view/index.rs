@@ -20,9 +20,10 @@ const EVERYWHERE: f32 = (1 << 25) as f32;
 const BODIES_PER_BUCKET: u32 = 2;
 /// Rows are laid out for no more than about so many of the crowd.
 const MOST_SAMPLED: usize = 4_096;
-/// Of one search, and of each of its rows. A wider one is mostly long runs, which the processor foresees by itself.
-const MOST_ROWS_PREFETCHED: usize = 8;
-const MOST_PREFETCHED: usize = 48;
+/// For one player. With fewer than the crowd has for each of a thread's players, the sweep falls behind and is of no use.
+const MOST_PREFETCHED: usize = 400;
+/// Bodies that are more than so many south of a player's reach are not theirs to ask for.
+const SWEPT_BACK: usize = 2_048;
 const LANE_NUMBERS: [u32; SPARE_LANES] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
 
 /// The boundary between a player's nearest neighbours and the rest.
@@ -205,24 +206,25 @@ impl SpatialIndex {
         &self.records
     }
 
-    /// Asks memory for where the runs start that a search of this reach will read.
+    /// Asks memory for the rows up to `north`, beyond the `asked` bodies that it has been asked for. Players are served
+    /// from south to north, so an index passes through the cache once in a round, in long runs.
     #[inline]
-    pub fn prefetch_starts(&self, at: [u32; 2], reach: f32) {
-        for buckets in self.buckets(at, reach as u32 + 8).take(MOST_ROWS_PREFETCHED) {
-            prefetch(&self.starts[buckets.start]);
-            prefetch(&self.starts[buckets.end]);
+    pub fn prefetch_through(&self, north: u32, asked: &mut usize) {
+        let Some(row) = self.rows.get(self.row_of(north)) else { return };
+        let last_bucket = row.bucket(row.east);
+        let end = self.starts[last_bucket + 1] as usize;
+        if *asked > end + SWEPT_BACK {
+            *asked = self.starts[row.first_bucket as usize] as usize;
         }
-    }
-
-    /// And, once that has come, for the runs.
-    #[inline]
-    pub fn prefetch_runs(&self, at: [u32; 2], reach: f32) {
-        for run in self.runs(at, reach as u32 + 8).take(MOST_ROWS_PREFETCHED) {
-            let bodies = run.len().min(MOST_PREFETCHED);
-            // A search reads whole vectors.
-            prefetch(&self.xs[run.start..][..bodies.next_multiple_of(SPARE_LANES)]);
-            prefetch(&self.ys[run.start..][..bodies.next_multiple_of(SPARE_LANES)]);
-            prefetch(&self.records[run.start..][..bodies]);
+        let start = (*asked).max(end.saturating_sub(SWEPT_BACK));
+        if start < end {
+            let bodies = start..end.min(start + MOST_PREFETCHED);
+            let first_bucket = last_bucket.saturating_sub((end - start) * last_bucket / end);
+            prefetch(&self.starts[first_bucket..last_bucket.min(first_bucket + bodies.len())]);
+            prefetch(&self.xs[bodies.clone()]);
+            prefetch(&self.ys[bodies.clone()]);
+            *asked = bodies.end;
+            prefetch(&self.records[bodies]);
         }
     }
 
@@ -371,19 +373,14 @@ impl SpatialIndex {
         found.end();
     }
 
-    /// For each row, the buckets that are within `steps` of a place along each axis.
+    /// For each row, the bodies of the buckets that are within `steps` of a place along each axis.
     #[inline(always)]
-    fn buckets(&self, [x, y]: [u32; 2], steps: u32) -> impl Iterator<Item = Range<usize>> {
+    fn runs(&self, [x, y]: [u32; 2], steps: u32) -> impl Iterator<Item = Range<usize>> {
         let rows = self.row_of(y.saturating_sub(steps))..self.row_of(y + steps) + 1;
-        let rows = self.rows.get(rows).unwrap_or_default().iter();
-        rows.map(move |row| row.bucket(x.saturating_sub(steps))..row.bucket(x + steps) + 1)
-    }
-
-    /// Their bodies.
-    #[inline(always)]
-    fn runs(&self, at: [u32; 2], steps: u32) -> impl Iterator<Item = Range<usize>> {
-        self.buckets(at, steps)
-            .map(|buckets| self.starts[buckets.start] as usize..self.starts[buckets.end] as usize)
+        self.rows.get(rows).unwrap_or_default().iter().map(move |row| {
+            let (first, last) = (row.bucket(x.saturating_sub(steps)), row.bucket(x + steps));
+            self.starts[first] as usize..self.starts[last + 1] as usize
+        })
     }
 }
 

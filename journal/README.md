@@ -130,6 +130,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [When bytes count](when-bytes-count.md): a player's budget through a stall and a slow move.
 - [Waits that are only phase](waits-that-are-only-phase.md): the roofline of an answer and of an input's showing, previews of what is not yet committed, and when a round starts.
 - [What is left of a frontend](what-is-left-of-a-frontend.md): why tuning cannot give half as many players again for a core.
+- [A gate among forty thousand](a-gate-among-forty-thousand.md): a cheaper indexer, a sweep that fell behind, and districts' keys made from parts.
 - [The last player](the-last-player.md): final ticks, the ceiling and the whole crowd when single threads stall.
 - [A gate's last core](a-gates-last-core.md): prefetches that did not arrive, and what a player's packets are.
 - [The far crowd, with room](the-far-crowd-with-room.md): lines that only lose packets, ticks that come late, bends in place of a full line, and a district for everyone.

@@ -129,6 +129,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [The bytes of a frame](the-bytes-of-a-frame.md): their entropy, lists by columns, and a hidden page.
 - [When bytes count](when-bytes-count.md): a player's budget through a stall and a slow move.
 - [Waits that are only phase](waits-that-are-only-phase.md): the roofline of an answer and of an input's showing, previews of what is not yet committed, and when a round starts.
+- [The way of an input](the-way-of-an-input.md): each stage of an answer and of its showing, three waits that were taken out, and ten changes that did not pay.
 - [What is left of a frontend](what-is-left-of-a-frontend.md): why tuning cannot give half as many players again for a core.
 - [A gate among forty thousand](a-gate-among-forty-thousand.md): a cheaper indexer, a sweep that fell behind, and districts' keys made from parts.
 - [The last player](the-last-player.md): final ticks, the ceiling and the whole crowd when single threads stall.

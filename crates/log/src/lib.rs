@@ -282,18 +282,17 @@ impl Replica {
     fn hurry(&mut self, now: Time, out: &mut Outbox<Job>) -> bool {
         let was_settled = self.unapplied.is_empty();
         self.flush(now, out);
+        let is_a_shards = self.machine.seals().is_some();
         let is_long = |it: &ToApply| matches!(it, ToApply::Entry(entry) if entry.data.len() >= LONG_ENTRY);
-        if !(was_settled && self.is_a_shards() && self.is_believed() && self.unapplied.iter().any(is_long)) {
+        if !(was_settled && is_a_shards && self.is_believed() && self.unapplied.iter().any(is_long)) {
             return false;
         }
-        let (committed, is_seal) = (self.log.committed(), self.log.has_awaited_commit());
-        let awaited = (self.leads() || is_seal).then_some(committed).max(self.replies.needs_mark());
-        self.marks.wake(now, committed, (awaited, is_seal), &self.log, out);
+        let committed = self.log.committed();
+        let awaited = (self.leads() || self.log.has_awaited_commit())
+            .then_some(committed)
+            .max(self.replies.needs_mark());
+        self.marks.wake(now, committed, awaited, &self.log, out);
         true
-    }
-
-    fn is_a_shards(&self) -> bool {
-        self.machine.seals().is_some()
     }
 
     /// Until a world has opened, a group may lose its logs and begin again.
@@ -328,9 +327,7 @@ impl Replica {
         if !self.unapplied.is_empty() {
             self.machine_due = self.machine_due.min(now + AT_ONCE);
         }
-        // All that a follower tells of is seals.
-        let is_seal = self.is_a_shards() && !self.leads();
-        self.marks.wake(now, committed, (self.replies.needs_mark(), is_seal), &self.log, out);
+        self.marks.wake(now, committed, self.replies.needs_mark(), &self.log, out);
     }
 
     /// Tells the log how far it must reach, by all that is known outside its group.

@@ -107,7 +107,7 @@ impl MarkKeeper {
     }
 
     pub fn hear(&mut self, from: Address, marks: Marks) {
-        let Marks { yours, is_untried, ours, found, asks, saved: _, awaited, is_seal } = marks;
+        let Marks { yours, is_untried, ours, found, asks, saved: _, awaited } = marks;
         let Address::Log(group, _) = from else { return };
         let Some(kept) = self.kept.get_mut(&group) else { return };
         if ours.may_replace(*kept, found) {
@@ -118,15 +118,9 @@ impl MarkKeeper {
             self.behind.push(from);
         }
         self.heard.extend((!is_untried).then_some((from, yours)));
-        let is_repeat = self.received.insert(from, marks).is_some_and(|last| last.awaited == awaited);
-        // So a seal's mark reaches every replica as soon as the quickest has asked for it. A question that crosses that word
-        // needs no answer, unless it comes again.
-        for waiter in self.layout.replicas_of(group).filter(|&it| it == from || is_seal) {
-            let is_told = self.sent.get(&waiter).is_some_and(|sent| sent.saved >= awaited);
-            if awaited > LogEnd::default() && (!is_told || (waiter == from && is_repeat)) {
-                let known = self.awaited_by.entry(waiter).or_default();
-                *known = if waiter == from { awaited } else { awaited.max(*known) };
-            }
+        self.received.insert(from, marks);
+        if awaited > LogEnd::default() {
+            self.awaited_by.insert(from, awaited);
         }
         if asks && !self.askers.contains(&from) {
             self.askers.push(from);
@@ -209,12 +203,12 @@ impl MarkKeeper {
     }
 
     /// `ours` is the last entry that this replica knows to be committed, if it may be believed. A leader tells of each in
-    /// the turn in which it is committed. A reply waits for the mark of `awaited` to be saved, which may be a seal's.
+    /// the turn in which it is committed. A reply waits for the mark of `awaited` to be saved.
     pub fn wake(
         &mut self,
         now: Time,
         ours: LogEnd,
-        (awaited, is_seal): (Option<LogEnd>, bool),
+        awaited: Option<LogEnd>,
         log: &Consensus,
         out: &mut Outbox<Job>,
     ) {
@@ -249,7 +243,7 @@ impl MarkKeeper {
             let found = self.found(listener, log);
             let yours = if standing == Standing::Foreign { LogEnd::default() } else { self.kept[&group] };
             let saved = mark_of(listener, self.writes.saved());
-            let marks = Marks { yours, is_untried, ours, found, asks, saved, awaited, is_seal };
+            let marks = Marks { yours, is_untried, ours, found, asks, saved, awaited };
             self.sent.insert(listener, marks);
             out.send(listener, marks);
         }

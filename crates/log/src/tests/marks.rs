@@ -9,7 +9,7 @@ use quayside_world::Tick;
 
 use super::lane::Lane;
 use super::old_disks::show;
-use super::rig::{BYSTANDER, Fate, Rig, group_of};
+use super::rig::{BYSTANDER, Rig};
 use super::{SHARD, ms, seconds};
 
 const OFFENDER: PlayerId = PlayerId(0);
@@ -106,23 +106,4 @@ fn a_lane_that_has_inputs_which_the_log_has_lost_is_handed_no_seal() {
     };
     assert!(is_answered(last.term));
     assert!(!is_answered(last.term - 1));
-}
-
-#[test]
-fn a_follower_has_a_seals_mark_once_another_has_asked_for_it() {
-    let (mut rig, [_, _, unheard]) = show::<3>();
-    rig.censor(
-        move |from, to, _| if from == unheard && group_of(to) != SHARD { Fate::Lost } else { Fate::Sent },
-    );
-    let tag = Lane::TAG | 1 << 62;
-    for _ in 0..5 {
-        let (from, nobody) = (rig.last_seal(SHARD) + 2, || Vec::new().into());
-        let bodies = Whose::These { known: nobody(), since: LogEnd::default(), fresh: nobody() };
-        rig.witness.tell_all(BYSTANDER, SHARD, PullInputs { tag, from, bodies }.into());
-        rig.witness.overheard = Some(Vec::new());
-        rig.run_until("it was sealed", |rig| rig.last_seal(SHARD) >= from);
-        rig.run_for(ms(12));
-        let heard = rig.witness.overheard.take().unwrap();
-        assert_eq!(heard.iter().filter(|it| matches!(it, Message::Inputs(it) if it.tag == tag)).count(), 3);
-    }
 }

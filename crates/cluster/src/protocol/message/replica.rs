@@ -220,8 +220,6 @@ pub struct Marks {
     pub saved: LogEnd,
     /// A reply waits until a mark of this entry is on the receiver's disk, and it has said so.
     pub awaited: LogEnd,
-    /// That entry holds a seal, so the rest of the sender's group will wait for it too.
-    pub is_seal: bool,
 }
 
 /// A replica's shell to its peers' shells: where the parts are that have been moved, as the cluster's file would say it.

@@ -193,7 +193,7 @@ The set was about as bad as the last, but it is another and larger one, so the g
 What is missed first, in order:
 
 1. **The bots.** Those on a machine that loses 60% fall 2 s behind, which voids the run, and no venue can send them a tick in time. Newcomers follow their gate, but those who joined before it was found slow stay.
-   No set with such a gate's machine can pass until a bot can [move in mid-show](bots-that-follow.md#what-it-cannot-show).
+   No set with such a gate's machine can pass until a bot can [move in mid-show](bots-that-follow.md#then-everybody).
 2. **The log.** Seals took up to 452 and 485 ms. In the three that we read, two replicas of one shard took 36 to 82 ms over a sync. That is probably the tail of the acknowledgements too. A move after 70 s does nothing for a peak of 60.
 3. **Gates cost no less.** A healthy machine's frontends took 1,000 µs for a player and second at the peak, as before.
 

@@ -8,7 +8,7 @@ use quayside_server::recorder::wall_time;
 use serde_json::Value;
 
 use crate::faults::{SAFETY, SMALL_LOTS, skip_for_want_of_room};
-use crate::{processes_in, quayside, take_turn};
+use crate::{processes_in, quayside, take_turn, tell_skipped};
 
 const MACHINES: usize = 8;
 const SCENARIO: &str = r#"
@@ -96,6 +96,26 @@ fn newcomers_whose_gate_is_dead_are_played_from_the_machine_of_their_next() {
     assert!(manifest.mishaps.is_empty() && manifest.strikes[0].victims.len() == 1, "{said}");
     assert!(players["joined"] == 200 && players["handed_over"].as_u64() > Some(50), "{players}\n{said}");
     assert!(SAFETY.iter().all(|&promise| report["violations"][promise] == 0), "{said}");
+}
+
+#[test]
+fn seated_players_whose_gate_leaves_move_to_the_machine_of_their_next_with_every_input_checked() {
+    let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
+    let scenario = "duration_s = 14\nfault = [{ at_s = 5, do = 'drain', target = 'gate' }]\n\
+        [[crowd]]\ncount = 60\nspawn = 'plaza'\nretry_s = 0.5\ninputs_per_s = 20\n\
+        link = { delay_ms = [15, 300], jitter_ms = 15, loss = 0.01 }\n\
+        cues = [{ at_s = 1, do = 'wander', area = 'plaza' }, { at_s = 4, do = 'stall', share = 0.1, for_s = 2 }]";
+    let (report, manifest, said) =
+        play(folder.path(), scenario, 7, "--nodes 3 --gate-machines 3 --witness-machines 0");
+    let (players, inputs) = (&report["players"], &report["inputs"]);
+    assert!(manifest.mishaps.is_empty() && manifest.strikes[0].victims.len() == 1, "{said}");
+    assert!(SAFETY.iter().all(|&promise| report["violations"][promise] == 0), "{said}");
+    if report["verdict"] == "void" || players["joined"] != 60 {
+        return tell_skipped(
+            "no answer was wrong, but the computer was too slow to seat the crowd and play it",
+        );
+    }
+    assert!(players["handed_over"].as_u64() >= Some(5) && inputs["unanswered"] == 0, "{players}\n{said}");
 }
 
 #[test]

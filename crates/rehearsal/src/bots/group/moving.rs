@@ -9,13 +9,10 @@ use super::BotGroup;
 use crate::bots::exchange::Exchange;
 use crate::bots::player::{Due, Player};
 use crate::bots::relay::{Errand, LEAD, Letter, Sequence};
+use crate::bots::saved::Packer;
 use crate::bots::sockets::Finding;
 use crate::bots::switchboard::{ConnectionSeat, LineId};
 use crate::bots::wheel::{Slot, Wheel};
-
-/// Most of a bot is the lists of its last frames, which are much alike.
-const QUICK_COMPRESSION: i32 = 1;
-const LARGEST_BOT: usize = 1 << 30;
 
 pub struct Mailroom<'a> {
     exchange: &'a Exchange,
@@ -24,7 +21,7 @@ pub struct Mailroom<'a> {
     /// For other machines' bots, each with when it is due.
     errands: Wheel<(ConnectionSeat, Time, Errand)>,
     due: Slot<(ConnectionSeat, Time, Errand)>,
-    compressor: zstd::bulk::Compressor<'static>,
+    packer: Packer,
     has_settled: bool,
 }
 
@@ -40,8 +37,8 @@ struct Luggage {
 impl<'a> Mailroom<'a> {
     pub fn new(exchange: &'a Exchange, group: usize, now: Time) -> Mailroom<'a> {
         let (mail, due, has_settled) = Default::default();
-        let compressor = zstd::bulk::Compressor::new(QUICK_COMPRESSION).expect("zstd has that level");
-        Mailroom { exchange, group, mail, errands: Wheel::new(now.0 / 1000), due, compressor, has_settled }
+        let packer = Packer::new();
+        Mailroom { exchange, group, mail, errands: Wheel::new(now.0 / 1000), due, packer, has_settled }
     }
 
     /// For a group whose own bots have nothing to wait for. Says whether that is so of all, on every machine.
@@ -77,7 +74,9 @@ impl BotGroup<'_> {
                         });
                     }
                 },
-                (Letter::Bot { moves }, packed) => self.take_in(now, (player, moves), packed)?,
+                (Letter::Bot { moves }, packed) => {
+                    self.take_in(now, (player, moves), packed, &mut room.packer)?
+                }
             }
         }
         self.run_errands(room);
@@ -102,13 +101,13 @@ impl BotGroup<'_> {
 
     pub(super) fn send_mail(&mut self, room: &mut Mailroom) -> io::Result<()> {
         if let Some(index) = self.leaver.take() {
-            self.send_away(index, &mut room.compressor)?;
+            self.send_away(index, &mut room.packer)?;
         }
         room.exchange.post(&mut self.board.relay.outbox);
         Ok(())
     }
 
-    fn send_away(&mut self, index: usize, compressor: &mut zstd::bulk::Compressor) -> io::Result<()> {
+    fn send_away(&mut self, index: usize, packer: &mut Packer) -> io::Result<()> {
         let BotGroup { clock, players, line, board, group_state, .. } = self;
         let (now, player) = (clock.now(), &mut players[index]);
         let Some(part) = player.destination(now, group_state) else { return Ok(()) };
@@ -130,20 +129,22 @@ impl BotGroup<'_> {
         }
         let lines = board.part_with(player.number());
         let luggage = Luggage { under_way, lines, terms: group_state.watch.terms().into() };
-        let packed = postcard::to_stdvec(&(&*player, luggage)).map_err(io::Error::other)?;
-        board.relay.send_away(player.number(), part, &compressor.compress(&packed)?);
-        player.has_moved = true;
+        board.relay.send_away(player.number(), part, packer.pack(&(&*player, luggage))?);
+        player.move_out();
         line.remove(index);
         group_state.watch.record().handed_over += 1;
         Ok(())
     }
 
-    fn take_in(&mut self, now: Time, (number, moves): (u32, u32), packed: &[u8]) -> io::Result<()> {
+    fn take_in(
+        &mut self,
+        now: Time,
+        (number, moves): (u32, u32),
+        packed: &[u8],
+        packer: &mut Packer,
+    ) -> io::Result<()> {
         let BotGroup { players, line, board, group_state, .. } = self;
-        let size = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten();
-        let packed = zstd::bulk::decompress(packed, size.map_or(0, |it| LARGEST_BOT.min(it as usize)))?;
-        let (mut player, Luggage { under_way, lines, terms }): (Player, _) =
-            postcard::from_bytes(&packed).map_err(io::Error::other)?;
+        let (mut player, Luggage { under_way, lines, terms }): (Player, _) = packer.unpack(packed)?;
         terms.into_iter().for_each(|terms| group_state.watch.hear_terms(terms));
         let index = line.add(player.moment(0), now);
         player.move_in(index as u32, group_state);

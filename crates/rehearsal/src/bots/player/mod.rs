@@ -297,6 +297,11 @@ impl Player {
         self.held.is_some()
     }
 
+    /// For one that has been packed. Its memory goes to the next that comes.
+    pub fn move_out(&mut self) {
+        (self.has_moved, self.frames, self.witness) = (true, FrameReader::default(), None);
+    }
+
     /// For one that has come from another machine.
     pub fn move_in(&mut self, index: u32, group_state: &GroupState) {
         (self.index, self.behaviour.routes) = (index, group_state.performance.routes.clone());
@@ -356,7 +361,7 @@ impl Player {
     }
 
     pub fn prefetch_for_sending(&self) {
-        self.witness.iter().for_each(|witness| witness.input_tracker.prefetch_for_sending());
+        self.witness.iter().for_each(Witness::prefetch_for_sending);
     }
 
     /// Whether it has nothing left to wait for. Nobody waits for an abuser's answers.

@@ -3,6 +3,7 @@
 use quayside_wire::Time;
 use serde::{Deserialize, Serialize};
 
+use crate::bots::prefetch::prefetch;
 use crate::record::{Conversation, Silence};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -21,6 +22,10 @@ impl Conversations {
             Some(last) => self.ended.extend(Some(std::mem::replace(last, new)).filter(has_lasted)),
             None => self.open.push(new),
         }
+    }
+
+    pub fn prefetch(&self) {
+        prefetch(&self.open[..]);
     }
 
     pub fn close(self) -> Vec<Conversation> {

@@ -23,6 +23,8 @@ pub struct Transits {
     paths: Vec<Path>,
     /// How far the bots' clock is ahead of the venue's, in microseconds.
     ahead: i64,
+    /// The longest of the paths' least ways down, in this period and their last.
+    most_down: Option<i64>,
     period_ends: Time,
 }
 
@@ -67,6 +69,8 @@ impl Transits {
         let (up, down) = (received.0 as i64 - pinged.0 as i64, arrived.0 as i64 - sent.0 as i64);
         let least = self.paths[usize::from(gate)].least.get_or_insert([up, down]);
         *least = [least[0].min(up), least[1].min(down)];
+        let downs = self.paths.iter().flat_map(|path| [path.down, path.least.map(|[_, down]| down)]);
+        self.most_down = downs.flatten().max();
     }
 
     fn end_period(&mut self) {
@@ -85,8 +89,7 @@ impl Transits {
 
     /// The least that any gate's clock can have read at that moment. No pong arrives before it is sent.
     pub fn on_the_slowest_clock(&self, now: Time) -> Time {
-        let downs = self.paths.iter().flat_map(|path| [path.down, path.least.map(|[_, down]| down)]);
-        Time(now.0.saturating_add_signed(-downs.flatten().max().unwrap_or(0)))
+        Time(now.0.saturating_add_signed(-self.most_down.unwrap_or(0)))
     }
 
     pub fn delivered(&self, now: Time, gate: u16) -> Time {

@@ -34,6 +34,7 @@ No tick was late in any row. Three quarters of what is left is for the gate that
 **Waiting longer for a gate to hear of a tick was taken back,** so the rows from the third on have a gain that we do not. It is still 25 ms, or half of the time that is left.
 With stalls of 5 to 120 ms it changed nothing that we can tell from chance: 77 and 89 late ticks of 2,400 when all six gates lose a tenth, and 50 and 33 when two lose half.
 But a test of the ceiling then no longer filled its second to the 250 kbit that it asks as evidence, with two thirds or with 40 ms, and a partner that steps in early has more time for a stall of its own.
+We had blamed the wrong thing, or not all of it: with 25 ms that second was still 249.6 kbit. The test's show is now a concert, whose partners send more.
 
 ## Copies of inputs
 
@@ -58,8 +59,11 @@ A line that loses much on the way up and nothing on the way down now has one cop
   A gate that loses half its time in long stalls is emptied as before.
 - **A gate's share is the mean of those that are in time.** With the empty slow ones counted, every sound gate was over its share, and sent the newcomers that it had been sent on again.
 - **A slow gate's partners are not well over that share.** Bad machines come in runs, as they share hosts, and all of a run had the same four neighbours.
+- **No gate takes more than it would have with a third of the gates empty,** unless it is under 30% busy. On a set where a third of the machines lost 40 to 80%, 45,000 requests to move were made to 40,000 players.
+  The gates that took them filled their machines, turned slow, and passed them on. A gate that had failed even sent its players to partners that had no room. The price is that with more bad gates than that, some players stay on them.
+  A limit of a quarter over the mean was considered, and would not have emptied two gates of six.
 
-The last two are held by tests of the director, and have not been measured on a fleet.
+The last three are held by tests of the director and the gate, and have not been measured on a fleet.
 
 ## Rounds that began without their view
 

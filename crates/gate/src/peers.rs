@@ -83,6 +83,8 @@ pub struct PeerState {
     /// Its [lag](crate::lag), if it has just been heard.
     pub lag: Option<Duration>,
     pub has_room: bool,
+    /// The director has said that it is to be sent nobody.
+    pub is_full: bool,
     /// It has told of none for as long as its players wait.
     pub is_silent: bool,
     /// No heartbeat has come for as long as its players wait, so nobody is given it as a new partner.
@@ -158,6 +160,7 @@ struct Final {
 pub struct Peers {
     peers: BTreeMap<GateId, Peer>,
     regulars: Vec<GateId>,
+    full: Vec<GateId>,
     first_heard: Option<Tick>,
     recent: VecDeque<Final>,
     /// What the last heartbeats said had been heard and sent, and when they left.
@@ -214,7 +217,8 @@ impl Peers {
     }
 
     /// A former one keeps its players for a while, unless it is unfit: it has turned slow, or was named only for want of a better.
-    pub fn set_regulars(&mut self, now: Time, Partners { gates, unfit }: Partners) {
+    pub fn set_regulars(&mut self, now: Time, Partners { gates, unfit, full }: Partners) {
+        self.full = full;
         let former = std::mem::replace(&mut self.regulars, gates);
         for gate in former.into_iter().filter(|gate| unfit.contains(gate)) {
             self.peers.entry(gate).and_modify(|peer| peer.wanted_until = now);
@@ -274,7 +278,7 @@ impl Peers {
         let states = self.peers.iter().map(|(&gate, peer)| {
             let state = peer.state(now, gate, self.regulars.contains(&gate));
             let before = || self.table.get(gate).filter(|_| now < self.judges_from)?.address.clone();
-            PeerState { address: state.address.or_else(before), ..state }
+            PeerState { address: state.address.or_else(before), is_full: self.full.contains(&gate), ..state }
         });
         if states.clone().eq(self.table.iter().cloned()) {
             return None;
@@ -376,6 +380,7 @@ impl Peer {
                 .filter(|&heard| now < heard + LAG_BELIEVED_FOR)
                 .map(|_| self.last.lag.min(MOST_LAG)),
             has_room: self.last.has_room,
+            is_full: false,
             is_away: self.heard.is_some_and(|heard| now >= heard + PLAYERS_WAIT_FOR),
             is_silent: now >= self.went_on + PLAYERS_WAIT_FOR,
         }

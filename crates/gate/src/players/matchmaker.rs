@@ -29,12 +29,15 @@ impl Matchmaker {
     }
 
     /// If the thread is behind, a gate that would serve a player better: their partner if it can be, as that takes no handshake.
-    /// It must have room, unless this one has failed: partners take the players of a dead gate too.
+    /// It must have room, unless this one has failed: partners take the players of a dead gate too. But it is never full,
+    /// or it would fail in its turn.
     pub fn refuge_for(&mut self, partnership: &Partnership) -> Option<PeerState> {
         let own = Some(&self.lag).filter(|lag| lag.timeliness() > Timeliness::InTime)?;
         let is_better = |peer: &PeerState| peer.lag.is_some_and(|lag| bar(lag) < own.recent());
-        let mut refuges =
-            self.peers.iter().filter(|it| is_fit(it) && is_better(it) && (it.has_room || own.has_failed()));
+        let mut refuges = self
+            .peers
+            .iter()
+            .filter(|it| is_fit(it) && is_better(it) && !it.is_full && (it.has_room || own.has_failed()));
         let partner = refuges.clone().find(|peer| partnership.holds_with(peer));
         self.dealt += usize::from(partner.is_none());
         partner.or_else(|| refuges.nth(self.dealt % refuges.clone().count().max(1))).cloned()

@@ -48,7 +48,7 @@ impl Pair {
         for (rig, other) in pair.gates.iter_mut().zip([1, 0]) {
             rig.tell(
                 Address::Director(DirectorId(0)),
-                Partners { gates: vec![GateId(other)], unfit: Vec::new() }.into(),
+                Partners { gates: vec![GateId(other)], ..Partners::default() }.into(),
             );
         }
         pair.run(ms(500));

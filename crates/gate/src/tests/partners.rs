@@ -178,7 +178,10 @@ fn a_player_who_asks_for_every_old_tick_in_every_packet_gets_two_whole_gaps_and_
 
 /// For the next 100 ms.
 fn tell_of_partner(rig: &mut Rig) {
-    rig.tell(Address::Director(DirectorId(0)), Partners { gates: vec![GateId(1)], unfit: Vec::new() }.into());
+    rig.tell(
+        Address::Director(DirectorId(0)),
+        Partners { gates: vec![GateId(1)], ..Partners::default() }.into(),
+    );
     let (heard, sent, address) = (rig.tick(), rig.tick(), Some("partner:1".into()));
     rig.tell(Address::Gate(GateId(1)), GateHeartbeat { heard, sent, address, ..Default::default() }.into());
     rig.run(ms(100));

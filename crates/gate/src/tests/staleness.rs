@@ -30,11 +30,15 @@ fn run_beside(rig: &mut Rig, steady: &[u16], span: Duration) {
 }
 
 fn run_beside_the_blind(rig: &mut Rig, steady: &[u16], blind: &[u16], span: Duration) {
+    run_beside_the_full(rig, steady, blind, &[], span);
+}
+
+fn run_beside_the_full(rig: &mut Rig, steady: &[u16], blind: &[u16], full: &[GateId], span: Duration) {
     let end = rig.now + span;
     while rig.now < end {
         rig.tell(
             Address::Director(DirectorId(0)),
-            Partners { gates: [1, 2, 3].map(GateId).into(), unfit: Vec::new() }.into(),
+            Partners { gates: [1, 2, 3].map(GateId).into(), full: full.into(), ..Partners::default() }.into(),
         );
         for gate in 1..=3 {
             let (heard, address) = (rig.tick(), Some(format!("gate:{gate}")));
@@ -71,6 +75,16 @@ fn a_gate_that_is_behind_sends_all_of_its_players_to_steady_partners_within_a_se
     rig.hello(101, Seat(0), 1, 101);
     run_beside(&mut rig, &[1, 2], ms(100));
     assert!(first_move(&rig, 101).is_some());
+}
+
+#[test]
+fn a_gate_that_has_failed_sends_nobody_to_a_partner_that_is_full() {
+    for (full, expected) in [(&[GateId(1)][..], Some("gate:2")), (&[GateId(1), GateId(2)], None)] {
+        let mut rig = gate_with_players();
+        rig.announce_after = |_| ms(600);
+        run_beside_the_full(&mut rig, &[1, 2], &[], full, ms(1000));
+        assert!(PLAYERS.map(|player| first_move(&rig, player)).all(|to| to.map(|it| it.1) == expected));
+    }
 }
 
 /// A frame holds three ticks, and one comes every 2.7 or so. The gate itself hears of every tick in time.

@@ -143,7 +143,7 @@ impl Show {
         for (rig, other) in show.gates.iter_mut().zip([1, 0]).filter(|_| are_partners) {
             rig.tell(
                 Address::Director(DirectorId(0)),
-                Partners { gates: vec![GateId(other)], unfit: Vec::new() }.into(),
+                Partners { gates: vec![GateId(other)], ..Partners::default() }.into(),
             );
         }
         show.run(ms(11_000), false);

@@ -34,7 +34,7 @@ No tick was late in any row. Three quarters of what is left is for the gate that
 **Waiting longer for a gate to hear of a tick was taken back,** so the rows from the third on have a gain that we do not. It is still 25 ms, or half of the time that is left.
 With stalls of 5 to 120 ms it changed nothing that we can tell from chance: 77 and 89 late ticks of 2,400 when all six gates lose a tenth, and 50 and 33 when two lose half.
 But a test of the ceiling then no longer filled its second to the 250 kbit that it asks as evidence, with two thirds or with 40 ms, and a partner that steps in early has more time for a stall of its own.
-We had blamed the wrong thing, or not all of it: with 25 ms that second was still 249.6 kbit. The test's show is now a concert, whose partners send more.
+We had blamed the wrong thing, or not all of it: with 25 ms that second was still 249.6 kbit. The test's players now act in every tick, and so are sent more.
 
 ## Copies of inputs
 
@@ -86,3 +86,9 @@ Two later runs on better machines accepted 99.91 and 99.70% from 250 to 300 ms. 
 - In the second it had 41 ms, and one in a hundred over 168. The worst second of each band was in the lag, when copies are most, and a probe stalled for 280 ms in that run. On that rig a bot's copy leaves through its own gate's tunnel, so both ways fail together.
 
 Fewer copies should help the second. Nothing here helps the first.
+
+## Not done
+
+- **Gates that all lack half their time** still collapse on real processes, as far as we know. Fewer copies should help, and that was not run.
+- **A gate that is covered throughout** still leaves too little for the far crowd. It should now be rarer.
+- **Fewer heartbeats deal every show anew,** and the one of an input on slow disks then misses its 30 ms, with 31.3. Twelve seeds give 0 to 2.4 ms six times, and otherwise 13 to 31. That looks like a pass that now and then has no preview, which costs up to a tick. It was not traced.

@@ -92,6 +92,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [A copy of history on each machine](a-copy-of-history-on-each-machine.md): surviving a lost disk without a shared store.
 - [Every copy](every-copy.md): why `restore` needs all three machines' copies, and how it tells that two have parted.
 - [One checked read](one-checked-read.md): when a file counts as lost, restoring from several copies, and giving up no tick unasked.
+- [Sizing a cluster](sizing-a-cluster.md): what a crowd takes, from measured runs, and growing for a show.
 - [History leaves room](history-leaves-room.md): what gives way when a disk is full of history, and who decides.
 - [Pruning history, and parts that come back](pruning-and-twins.md): three things that go wrong on day two.
 - [Naming a world](naming-a-world.md): why there are lineages, claims and generations.

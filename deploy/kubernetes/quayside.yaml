@@ -1,4 +1,4 @@
-# A venue for about 2,000 players, in three zones. docs/deploying.md says how to make its ConfigMap and Secrets.
+# A venue for 2000 players, in three zones, as `quayside init --kubernetes` wrote it. See docs/deploying.md.
 # It needs Kubernetes 1.31, and meets the Pod Security level `restricted`. There are no CPU limits: a throttled part misses ticks.
 #
 # A pod's index is its `machine` and its `zone` in cluster.toml. The affinities make that true: pods of two indexes never
@@ -51,13 +51,14 @@ spec:
       containers:
         - name: quayside
           image: quayside:0.1.0
-          args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, $(PART)]
+          args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, control-$(INDEX)]
           env:
-            - { name: PART, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: INDEX, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
             - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: QUAYSIDE_KEYS, value: /etc/quayside-keys }
           readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
           livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 30 }
-          resources: { requests: { cpu: "250m", memory: 256Mi } }
+          resources: { requests: { cpu: 250m, memory: 500M } }
           securityContext: { allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: { drop: [ALL] } }
           volumeMounts:
             - { name: config, mountPath: /etc/quayside }
@@ -106,13 +107,14 @@ spec:
       containers:
         - name: quayside
           image: quayside:0.1.0
-          args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, $(PART)]
+          args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, shard0-$(INDEX)]
           env:
-            - { name: PART, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: INDEX, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
             - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: QUAYSIDE_KEYS, value: /etc/quayside-keys }
           readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
           livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 30 }
-          resources: { requests: { cpu: "1", memory: 1Gi } }
+          resources: { requests: { cpu: 601m, memory: 500M } }
           securityContext: { allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: { drop: [ALL] } }
           volumeMounts:
             - { name: config, mountPath: /etc/quayside }
@@ -124,115 +126,6 @@ spec:
   volumeClaimTemplates:
     - metadata: { name: data }
       spec: { accessModes: [ReadWriteOnce], resources: { requests: { storage: 50Gi } } }
----
-apiVersion: policy/v1
-kind: PodDisruptionBudget
-metadata: { name: director }
-spec:
-  maxUnavailable: 1
-  selector: { matchLabels: { app: quayside, team: director } }
----
-apiVersion: apps/v1
-kind: StatefulSet
-metadata: { name: director }
-spec:
-  serviceName: quayside
-  replicas: 3
-  podManagementPolicy: Parallel
-  minReadySeconds: 30
-  selector: { matchLabels: { app: quayside, team: director } }
-  template:
-    metadata: { labels: { app: quayside, team: director } }
-    spec:
-      automountServiceAccountToken: false
-      terminationGracePeriodSeconds: 10
-      securityContext: { runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, seccompProfile: { type: RuntimeDefault } }
-      affinity:
-        podAffinity:
-          requiredDuringSchedulingIgnoredDuringExecution:
-            - topologyKey: topology.kubernetes.io/zone
-              labelSelector: { matchLabels: { app: quayside, disk: own } }
-              matchLabelKeys: [apps.kubernetes.io/pod-index]
-        podAntiAffinity:
-          requiredDuringSchedulingIgnoredDuringExecution:
-            - topologyKey: topology.kubernetes.io/zone
-              labelSelector: { matchLabels: { app: quayside } }
-              mismatchLabelKeys: [apps.kubernetes.io/pod-index]
-      containers:
-        - name: quayside
-          image: quayside:0.1.0
-          args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, $(PART)]
-          env:
-            - { name: PART, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
-            - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
-          readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
-          livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 3 }
-          resources: { requests: { cpu: "250m", memory: 256Mi } }
-          securityContext: { allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: { drop: [ALL] } }
-          volumeMounts:
-            - { name: config, mountPath: /etc/quayside }
-            - { name: keys, mountPath: /etc/quayside-keys }
-            - { name: data, mountPath: /var/lib/quayside }
-      volumes:
-        - { name: config, configMap: { name: quayside } }
-        - { name: keys, secret: { secretName: quayside-director } }
-        - { name: data, emptyDir: {} }
----
-apiVersion: policy/v1
-kind: PodDisruptionBudget
-metadata: { name: archive }
-spec:
-  maxUnavailable: 1
-  selector: { matchLabels: { app: quayside, team: archive } }
----
-apiVersion: apps/v1
-kind: StatefulSet
-metadata: { name: archive }
-spec:
-  serviceName: quayside
-  replicas: 3
-  podManagementPolicy: Parallel
-  minReadySeconds: 30
-  selector: { matchLabels: { app: quayside, team: archive } }
-  template:
-    metadata: { labels: { app: quayside, team: archive, disk: own } }
-    spec:
-      automountServiceAccountToken: false
-      terminationGracePeriodSeconds: 10
-      securityContext: { runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, seccompProfile: { type: RuntimeDefault } }
-      affinity:
-        podAffinity:
-          requiredDuringSchedulingIgnoredDuringExecution:
-            - topologyKey: topology.kubernetes.io/zone
-              labelSelector: { matchLabels: { app: quayside, disk: own } }
-              matchLabelKeys: [apps.kubernetes.io/pod-index]
-        podAntiAffinity:
-          requiredDuringSchedulingIgnoredDuringExecution:
-            - topologyKey: topology.kubernetes.io/zone
-              labelSelector: { matchLabels: { app: quayside } }
-              mismatchLabelKeys: [apps.kubernetes.io/pod-index]
-      containers:
-        - name: quayside
-          image: quayside:0.1.0
-          args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, $(PART)]
-          env:
-            - { name: PART, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
-            - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
-          envFrom: [{ secretRef: { name: quayside-s3 } }]
-          readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
-          livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 30 }
-          resources: { requests: { cpu: "250m", memory: 512Mi } }
-          securityContext: { allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: { drop: [ALL] } }
-          volumeMounts:
-            - { name: config, mountPath: /etc/quayside }
-            - { name: keys, mountPath: /etc/quayside-keys }
-            - { name: data, mountPath: /var/lib/quayside }
-      volumes:
-        - { name: config, configMap: { name: quayside } }
-        - { name: keys, secret: { secretName: quayside-archive } }
-  volumeClaimTemplates:
-    - metadata: { name: data }
-      spec: { accessModes: [ReadWriteOnce], resources: { requests: { storage: 10Gi } } }
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -270,13 +163,14 @@ spec:
       containers:
         - name: quayside
           image: quayside:0.1.0
-          args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, $(PART)]
+          args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, sim-$(INDEX)]
           env:
-            - { name: PART, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: INDEX, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
             - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: QUAYSIDE_KEYS, value: /etc/quayside-keys }
           readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
           livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 3 }
-          resources: { requests: { cpu: "1", memory: 256Mi } }
+          resources: { requests: { cpu: 750m, memory: 200M } }
           securityContext: { allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: { drop: [ALL] } }
           volumeMounts:
             - { name: config, mountPath: /etc/quayside }
@@ -287,7 +181,6 @@ spec:
         - { name: keys, secret: { secretName: quayside-sim } }
         - { name: data, emptyDir: {} }
 ---
-# Three more sim nodes: sim-10, sim-11 and sim-12. Add further ones, or gates, by such sets of three.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: { name: sim1 }
@@ -321,9 +214,10 @@ spec:
           env:
             - { name: INDEX, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
             - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: QUAYSIDE_KEYS, value: /etc/quayside-keys }
           readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
           livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 3 }
-          resources: { requests: { cpu: "1", memory: 256Mi } }
+          resources: { requests: { cpu: 750m, memory: 200M } }
           securityContext: { allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: { drop: [ALL] } }
           volumeMounts:
             - { name: config, mountPath: /etc/quayside }
@@ -370,16 +264,17 @@ spec:
       containers:
         - name: quayside
           image: quayside:0.1.0
-          args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, $(PART)]
+          args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, gate-$(INDEX)]
           env:
-            - { name: PART, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: INDEX, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
             - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: QUAYSIDE_KEYS, value: /etc/quayside-keys }
           ports:
             - { containerPort: 7443, protocol: UDP }
             - { containerPort: 7443, protocol: TCP }
           readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
           livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 3 }
-          resources: { requests: { cpu: "1", memory: 256Mi } }
+          resources: { requests: { cpu: 2000m, memory: 513M } }
           securityContext: { allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: { drop: [ALL] } }
           volumeMounts:
             - { name: config, mountPath: /etc/quayside }
@@ -389,6 +284,117 @@ spec:
         - { name: config, configMap: { name: quayside } }
         - { name: keys, secret: { secretName: quayside-gate } }
         - { name: data, emptyDir: {} }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: { name: director }
+spec:
+  maxUnavailable: 1
+  selector: { matchLabels: { app: quayside, team: director } }
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: { name: director }
+spec:
+  serviceName: quayside
+  replicas: 3
+  podManagementPolicy: Parallel
+  minReadySeconds: 30
+  selector: { matchLabels: { app: quayside, team: director } }
+  template:
+    metadata: { labels: { app: quayside, team: director } }
+    spec:
+      automountServiceAccountToken: false
+      terminationGracePeriodSeconds: 10
+      securityContext: { runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, seccompProfile: { type: RuntimeDefault } }
+      affinity:
+        podAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector: { matchLabels: { app: quayside, disk: own } }
+              matchLabelKeys: [apps.kubernetes.io/pod-index]
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector: { matchLabels: { app: quayside } }
+              mismatchLabelKeys: [apps.kubernetes.io/pod-index]
+      containers:
+        - name: quayside
+          image: quayside:0.1.0
+          args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, director-$(INDEX)]
+          env:
+            - { name: INDEX, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
+            - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: QUAYSIDE_KEYS, value: /etc/quayside-keys }
+          readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
+          livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 3 }
+          resources: { requests: { cpu: 250m, memory: 250M } }
+          securityContext: { allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: { drop: [ALL] } }
+          volumeMounts:
+            - { name: config, mountPath: /etc/quayside }
+            - { name: keys, mountPath: /etc/quayside-keys }
+            - { name: data, mountPath: /var/lib/quayside }
+      volumes:
+        - { name: config, configMap: { name: quayside } }
+        - { name: keys, secret: { secretName: quayside-director } }
+        - { name: data, emptyDir: {} }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: { name: archive }
+spec:
+  maxUnavailable: 1
+  selector: { matchLabels: { app: quayside, team: archive } }
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: { name: archive }
+spec:
+  serviceName: quayside
+  replicas: 3
+  podManagementPolicy: Parallel
+  minReadySeconds: 30
+  selector: { matchLabels: { app: quayside, team: archive } }
+  template:
+    metadata: { labels: { app: quayside, team: archive, disk: own } }
+    spec:
+      automountServiceAccountToken: false
+      terminationGracePeriodSeconds: 10
+      securityContext: { runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, seccompProfile: { type: RuntimeDefault } }
+      affinity:
+        podAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector: { matchLabels: { app: quayside, disk: own } }
+              matchLabelKeys: [apps.kubernetes.io/pod-index]
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector: { matchLabels: { app: quayside } }
+              mismatchLabelKeys: [apps.kubernetes.io/pod-index]
+      containers:
+        - name: quayside
+          image: quayside:0.1.0
+          args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, archive-$(INDEX)]
+          env:
+            - { name: INDEX, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
+            - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: QUAYSIDE_KEYS, value: /etc/quayside-keys }
+          envFrom: [{ secretRef: { name: quayside-s3 } }]
+          readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
+          livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 30 }
+          resources: { requests: { cpu: 250m, memory: 300M } }
+          securityContext: { allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: { drop: [ALL] } }
+          volumeMounts:
+            - { name: config, mountPath: /etc/quayside }
+            - { name: keys, mountPath: /etc/quayside-keys }
+            - { name: data, mountPath: /var/lib/quayside }
+      volumes:
+        - { name: config, configMap: { name: quayside } }
+        - { name: keys, secret: { secretName: quayside-archive } }
+  volumeClaimTemplates:
+    - metadata: { name: data }
+      spec: { accessModes: [ReadWriteOnce], resources: { requests: { storage: 10Gi } } }
 ---
 # A gate's address is its Service's, whichever node it runs on. `Local` keeps players' own addresses, and a gate that
 # drains is not ready, but still serves.
@@ -404,6 +410,8 @@ spec:
     - { name: webtransport, port: 7443, protocol: UDP }
     - { name: websocket, port: 7443, protocol: TCP }
 ---
+# A gate's address is its Service's, whichever node it runs on. `Local` keeps players' own addresses, and a gate that
+# drains is not ready, but still serves.
 apiVersion: v1
 kind: Service
 metadata: { name: gate-1 }
@@ -416,6 +424,8 @@ spec:
     - { name: webtransport, port: 7443, protocol: UDP }
     - { name: websocket, port: 7443, protocol: TCP }
 ---
+# A gate's address is its Service's, whichever node it runs on. `Local` keeps players' own addresses, and a gate that
+# drains is not ready, but still serves.
 apiVersion: v1
 kind: Service
 metadata: { name: gate-2 }

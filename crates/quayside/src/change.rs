@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use quayside_cluster::protocol::address::MachineId;
-use quayside_server::Config;
 use quayside_server::change::{Conductor, LONGEST_STOP_S, Step, Wish, check_here};
+use quayside_server::monitor::Status;
+use quayside_server::{Config, Operator, misuse};
 
 /// Changes a running cluster, so that it is as its file says, and runs this program.
 ///
@@ -16,6 +17,7 @@ use quayside_server::change::{Conductor, LONGEST_STOP_S, Step, Wish, check_here}
 /// this command is killed, the old cluster goes on.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
+  quayside change --config show/cluster.toml --players 40000
   quayside change --config show/cluster.toml --shards 4 --replicas 5
   ./new/quayside change --config show/cluster.toml")]
 pub struct Options {
@@ -25,7 +27,10 @@ pub struct Options {
     /// An edited copy, which takes the file's place if the change succeeds
     #[arg(long, value_name = "FILE")]
     to: Option<PathBuf>,
-    /// How many shards the log is to have [default: as the file says]
+    /// Grow or shrink the cluster for this many players, on those of its machines that run
+    #[arg(long, value_name = "N")]
+    players: Option<u32>,
+    /// How many shards the log is to have [default: by --players, else as the file says]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
     shards: Option<u8>,
     /// How many replicas each group is to have [default: as the file says]
@@ -61,6 +66,7 @@ impl Options {
         let Options {
             config,
             to,
+            players,
             shards,
             replicas,
             new_authority,
@@ -72,9 +78,10 @@ impl Options {
         let (program, build) = (std::env::current_exe()?, crate::BUILD.into());
         let longest_stop = Duration::from_secs(longest_stop_s);
         quayside_server::process::allow_many_sockets();
-        let conductor = Conductor::survey(Wish {
+        let wish = Wish {
             config,
             to,
+            players,
             shards,
             replicas,
             new_authority,
@@ -82,35 +89,60 @@ impl Options {
             program,
             build,
             longest_stop,
-        })?;
-        if conductor.differences().is_empty() {
-            say("The cluster is as its file says, and runs this program.");
-            return Ok(ExitCode::SUCCESS);
+        };
+        players.map_or(Ok(()), |players| check_crowd_fits(&Config::load(&wish.config)?, players))?;
+        let first = Conductor::survey(wish.clone())?;
+        let takes_another = !(first.is_last() || dry_run);
+        let mut is_done = change(first, players, dry_run, yes)?;
+        if is_done && takes_another {
+            say("The new gates take players, so the old ones can go.");
+            is_done = change(Conductor::survey(Wish { to: None, ..wish })?, players, dry_run, true)?;
         }
-        say(&format!("To change:\n  {}", conductor.differences().join("\n  ")));
-        say(match conductor.switches() {
-            true => {
-                "That takes a switch: ticks stand still for a moment, and players reconnect by themselves."
-            }
-            false => "That takes no stop.",
-        });
-        if !(yes || dry_run || is_confirmed()?) {
-            say("Nothing has been changed.");
-            return Ok(ExitCode::FAILURE);
-        }
-        let began = Instant::now();
-        let mut tell = |step| say(&format!("{:7.2} s  {}", began.elapsed().as_secs_f64(), describe(step)));
-        let stop = conductor.conduct(dry_run, &mut tell)?;
-        if !dry_run {
-            conductor.confirm()?;
-        }
-        say(&match stop {
-            _ if dry_run => "Every machine has passed its check. Nothing has been changed.".into(),
-            Some(stop) => format!("Changed. Ticks stood still for {:.2} s.", stop.as_secs_f64()),
-            None => "Changed, with no stop.".into(),
-        });
-        Ok(ExitCode::SUCCESS)
+        Ok(if is_done { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
+}
+
+fn check_crowd_fits(config: &Config, players: u32) -> anyhow::Result<()> {
+    let operator = Operator::new(config.clone())?;
+    let directors = Vec::from_iter(config.layout.directors().filter_map(|it| operator.status(it).ok()));
+    let inside = Status::bodies_in_venue(&directors).unwrap_or(0);
+    anyhow::ensure!(
+        inside <= players,
+        misuse!("{inside} are in the venue; give --players at least that, or wait until they have left")
+    );
+    Ok(())
+}
+
+/// False if the operator has said no.
+fn change(conductor: Conductor, players: Option<u32>, dry_run: bool, yes: bool) -> anyhow::Result<bool> {
+    if let Some(players) = players.filter(|_| conductor.is_last()) {
+        say(&crate::init::report::needs(conductor.wanted(), players));
+    }
+    if conductor.differences().is_empty() {
+        say("The cluster is as its file says, and runs this program.");
+        return Ok(true);
+    }
+    say(&format!("To change:\n  {}", conductor.differences().join("\n  ")));
+    say(match conductor.switches() {
+        true => "That takes a switch: ticks stand still for a moment, and players reconnect by themselves.",
+        false => "That takes no stop.",
+    });
+    if !(yes || dry_run || is_confirmed()?) {
+        say("Nothing has been changed.");
+        return Ok(false);
+    }
+    let began = Instant::now();
+    let mut tell = |step| say(&format!("{:7.2} s  {}", began.elapsed().as_secs_f64(), describe(step)));
+    let stop = conductor.conduct(dry_run, &mut tell)?;
+    if !dry_run {
+        conductor.confirm()?;
+    }
+    say(&match stop {
+        _ if dry_run => "Every machine has passed its check. Nothing has been changed.".into(),
+        Some(stop) => format!("Changed. Ticks stood still for {:.2} s.", stop.as_secs_f64()),
+        None => "Changed, with no stop.".into(),
+    });
+    Ok(true)
 }
 
 /// A terminal that has gone is no reason to stop half way.

@@ -11,7 +11,7 @@ use quayside_server::misuse;
 use quayside_wire::Time;
 
 use crate::progress::Progress;
-use crate::sizing::{Sizing, zone_of_each};
+use crate::sizing::{Sizing, hosts_of, zone_of_each};
 
 /// Plays a scenario, with its faults, on many machines, and checks every promise.
 #[derive(clap::Args)]
@@ -60,12 +60,23 @@ struct PlanOptions {
     /// Let gates' threads go before all others on their machines. It needs root or CAP_SYS_NICE
     #[arg(long)]
     real_time: bool,
+    // Gains a rehearsal of the very cluster that `init` would write for those machines. Off, because a rehearsal's bots share the
+    // gates' machines, and a large crowd's need more of those. Turn it on before a show. See journal/sizing-a-cluster.md.
+    /// Lay the cluster out as `init` does, on all hosts but the first that only checks, the witnesses' and the feeders'
+    #[arg(long, conflicts_with_all = ["log_machines", "gate_machines"])]
+    like_init: bool,
+    /// With --like-init: how many cores each machine has for the cluster's parts [default: 8]
+    #[arg(long, value_name = "N", requires = "like_init", value_parser = crate::sizing::cores())]
+    cores: Option<u16>,
+    /// With --like-init: the role of each of those hosts, as `init` takes them
+    #[arg(long, value_name = "ROLE,...", value_delimiter = ',', requires = "like_init")]
+    roles: Vec<String>,
     /// How many machines run the log, the directors and the archives
     #[arg(long, value_name = "N", default_value_t = 3)]
     log_machines: u16,
-    /// How many replicas each group of the log has. With five, a tick waits for the quickest three
-    #[arg(long, value_name = "3|5", default_value_t = 3, value_parser = crate::sizing::replicas())]
-    replicas: u8,
+    /// How many replicas each group of the log has. With five, a tick waits for the quickest three [default: 3, or as `init` has it]
+    #[arg(long, value_name = "3|5", value_parser = crate::sizing::replicas())]
+    replicas: Option<u8>,
     /// How many run gates, and the bots that first dial those gates. There is one gate on each, unless --gates says more
     #[arg(long, value_name = "N", default_value_t = 2)]
     gate_machines: u16,
@@ -132,7 +143,7 @@ impl PlanOptions {
     fn run(self) -> anyhow::Result<ExitCode> {
         let scenario = Scenario::load(&self.file).map_err(|error| misuse!("{error}"))?;
         let feeding = Feeding::new(&scenario, self.connected)?;
-        let size = Size::for_machines(self.hosts.len() as u16, self.sizing.nodes, scenario.players(), None);
+        let size = Size::for_machines(self.hosts.len() as u16, self.sizing.nodes(), scenario.players(), None);
         let size = self.sizing.or(Size { gates: self.gate_machines, ..size });
         let plan = Plan {
             witness_machines: self.witness_machines,
@@ -144,17 +155,29 @@ impl PlanOptions {
             transport: self.transport,
             ..Plan::default()
         };
+        let zones = zone_of_each(&self.hosts, &self.zones)?;
+        let (demand, mut deal) = (self.sizing.demand(scenario.players(), self.cores, self.replicas), None);
+        if self.like_init {
+            let apart = usize::from(plan.witness_machines) + usize::from(plan.feeder_machines);
+            let servers = usize::from(self.first_only_checks)..self.hosts.len().saturating_sub(apart);
+            deal = Some(demand.deal(&hosts_of(servers, &zones, &self.roles)?)?);
+        }
+        let size = deal.as_ref().map_or(size, |deal| deal.size);
         let machines = Machines {
-            zones: zone_of_each(&self.hosts, &self.zones)?,
+            zones,
             hosts: self.hosts,
             first_only_checks: self.first_only_checks,
             real_time: self.real_time,
             log: self.log_machines,
-            replicas: self.replicas,
+            replicas: deal.as_ref().map_or(self.replicas.unwrap_or(3), |deal| deal.layout.replicas),
+            dealt: deal.map(|deal| deal.parts),
             gates: self.gate_machines,
             first_port: self.first_port,
         };
         let config = plan.write(&self.out, &self.file, size, &machines, self.store)?;
+        if self.like_init {
+            println!("{}", crate::init::report::of(&config, demand));
+        }
         let (folder, parts, hosts) = (self.out.display(), config.parts.len(), machines.hosts.len());
         println!("Wrote {folder}, with {parts} parts for {hosts} machines. Copy it to each, and there:");
         println!("  quayside fleet play {folder} --machine NUMBER --start SECONDS --out DIR");

@@ -56,7 +56,7 @@ impl Options {
         let split = CoreSplit::new(&allowed, self.server_cores, self.bot_cores)?;
         let server_cores = split.as_ref().map_or(&allowed, |split| &split.servers);
         let feeding = Feeding::new(&scenario, self.connected)?;
-        let size_for = |players| Size::for_this_computer(self.sizing.nodes, players);
+        let size_for = |players| Size::for_this_computer(self.sizing.nodes(), players);
         let size = server_cores.confine(|| Feeding::size(feeding, scenario.players(), size_for))?;
         let rehearsal = Rehearsal {
             program: std::env::current_exe()?,

@@ -131,7 +131,7 @@ impl Options {
     }
 
     fn plan(&self, home: &Home) -> anyhow::Result<Config> {
-        let size = self.sizing.or(Size::for_this_computer(self.sizing.nodes, self.players));
+        let size = self.sizing.or(Size::for_this_computer(self.sizing.nodes(), self.players));
         let venue = self.read_venue(home)?;
         let mut config = match home.config().exists() {
             true => Config::load(&home.config())?,

@@ -87,6 +87,30 @@ fn machines_of_feeders_share_out_the_players_who_are_not_connected() {
 }
 
 #[test]
+fn a_plan_like_init_has_every_part_where_init_puts_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let hosts = Vec::from_iter((0..20).map(|it| format!("h{it}"))).join(",");
+    std::fs::write(
+        folder.path().join("s.toml"),
+        "duration_s = 4\ncrowd = [{ count = 12000, spawn = 'plaza' }]",
+    )
+    .unwrap();
+    let places = |line: String, out: &str| {
+        assert!(quayside(folder.path(), &format!("{line} --cores 6 --out {out}")).status.success());
+        let config = quayside_server::Config::load(&folder.path().join(out).join("cluster.toml")).unwrap();
+        let places = config.parts.iter().map(|(&part, post)| (part, post.host().to_owned(), post.threads));
+        (config.layout, Vec::from_iter(places))
+    };
+    assert_eq!(
+        places(
+            format!("fleet plan s.toml --like-init --first-only-checks --hosts checker,{hosts},witness"),
+            "plan"
+        ),
+        places(format!("init --scenario s.toml --hosts {hosts}"), "show")
+    );
+}
+
+#[test]
 fn newcomers_whose_gate_is_dead_are_played_from_the_machine_of_their_next() {
     let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
     let scenario = "duration_s = 9\nfault = [{ at_s = 0, do = 'kill', target = 'gate' }]\n\

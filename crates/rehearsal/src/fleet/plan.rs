@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
+use quayside_cluster::{Address, Layout};
 use quayside_server::config::{Dealer, Ports, Post, Size, teams};
 use quayside_server::{Config, keys, misuse};
 use serde::{Deserialize, Serialize};
@@ -57,8 +57,39 @@ pub struct Machines {
     /// Of each group of the log.
     pub replicas: u8,
     pub gates: u16,
+    /// Where `init` would put each part. With it, `log` and `gates` do not count.
+    pub dealt: Option<Vec<(Address, MachineId)>>,
     /// Each host's ports are taken from this one up.
     pub first_port: u16,
+}
+
+impl Machines {
+    /// Among the first so many hosts.
+    fn deal(&self, layout: Layout, size: Size, servers: usize) -> anyhow::Result<Vec<(Address, MachineId)>> {
+        let first_log = usize::from(self.first_only_checks);
+        let (log, first_gate) =
+            (first_log + usize::from(self.log), servers.saturating_sub(self.gates.into()));
+        ensure!(self.log >= 3, misuse!("three replicas need three machines; raise --log-machines"));
+        ensure!(
+            self.log >= self.replicas.into(),
+            misuse!("five replicas need five machines; raise --log-machines")
+        );
+        ensure!(
+            log < first_gate && first_gate < servers,
+            misuse!("no machine is left for sim nodes or for gates; add to --hosts")
+        );
+
+        let pools: [(Vec<Vec<Address>>, Range<usize>); 3] = [
+            (teams(layout), first_log..log),
+            (vec![size.sims().collect()], log..first_gate),
+            (vec![size.gates().collect()], first_gate..servers),
+        ];
+        let deal = |(teams, pool): (Vec<Vec<Address>>, Range<usize>)| {
+            let mut dealer = Dealer::new(pool.map(|machine| machine as u16), &self.zones);
+            teams.into_iter().flat_map(move |team| dealer.deal(team))
+        };
+        Ok(pools.into_iter().flat_map(deal).collect())
+    }
 }
 
 impl Plan {
@@ -114,18 +145,7 @@ impl Plan {
     ) -> anyhow::Result<()> {
         let first_feeder = machines.hosts.len().saturating_sub(self.feeder_machines.into());
         let servers = first_feeder.saturating_sub(self.witness_machines.into());
-        let first_log = usize::from(machines.first_only_checks);
-        let (log, first_gate) =
-            (first_log + usize::from(machines.log), servers.saturating_sub(machines.gates.into()));
-        ensure!(machines.log >= 3, misuse!("three replicas need three machines; raise --log-machines"));
-        ensure!(
-            machines.log >= machines.replicas.into(),
-            misuse!("five replicas need five machines; raise --log-machines")
-        );
-        ensure!(
-            log < first_gate && first_gate < servers,
-            misuse!("no machine is left for sim nodes or for gates; add to --hosts")
-        );
+        let dealt = machines.dealt.clone().map_or_else(|| machines.deal(config.layout, size, servers), Ok)?;
 
         // One host may stand for several machines, as when a plan is tried out on one computer.
         let mut ports = BTreeMap::new();
@@ -138,16 +158,7 @@ impl Plan {
         self.machines = (0..machines.hosts.len()).map(&mut address).collect();
 
         config.place(Size { machines: 1, ..size }, Ports::on_hosts(&machines.hosts, 0))?;
-        let pools: [(Vec<Vec<Address>>, Range<usize>); 3] = [
-            (teams(config.layout), first_log..log),
-            (vec![size.sims().collect()], log..first_gate),
-            (vec![size.gates().collect()], first_gate..servers),
-        ];
-        let deal = |(teams, pool): (Vec<Vec<Address>>, Range<usize>)| {
-            let mut dealer = Dealer::new(pool.map(|machine| machine as u16), &machines.zones);
-            teams.into_iter().flat_map(move |team| dealer.deal(team))
-        };
-        for (part, id) in pools.into_iter().flat_map(deal) {
+        for (part, id) in dealt {
             let (post, machine): (&mut Post, _) =
                 (config.parts.get_mut(&part).expect("every team was placed"), id.index());
             (post.machine, post.zone, post.inner) =

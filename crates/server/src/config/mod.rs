@@ -1,10 +1,17 @@
 //! The one file that describes a whole cluster. Every part is given the same one.
 
 pub mod address;
+mod by_machine;
+mod demand;
+mod hosts;
 mod moves;
+mod needs;
 mod plan;
 mod relayout;
+mod resize;
 mod retention;
+#[cfg(test)]
+mod sizing_tests;
 mod supervisors;
 mod venue;
 mod zones;
@@ -22,7 +29,10 @@ use quayside_cluster::{Address, Layout};
 use quayside_world::{Venue, fnv1a};
 use serde::{Deserialize, Serialize};
 
+pub use self::demand::{Deal, Demand, FEWEST_NODES, USUAL_CORES};
+pub use self::hosts::{Host, Hosts, Role};
 pub use self::moves::{Moves, OWN_POST, Spare};
+pub use self::needs::{Load, MOST_MODELLED, Needs};
 pub use self::plan::{Ports, Size, threads_for_cores};
 pub use self::retention::{Age, Retention, WhenFull};
 pub use self::zones::{Dealer, numbered_zones};
@@ -66,6 +76,8 @@ pub struct Config {
     // archive then steps the whole venue. Turn it on for a show that is to be watched. See journal/a-broadcast-of-files.md.
     /// Where the archives put the show as files, for those who are not inside.
     pub broadcast: Option<crate::archive::broadcast::Broadcast>,
+    /// For `change --players`: how many each machine has. Without it, eight.
+    pub machine_cores: Option<NonZeroU16>,
     #[serde(default, skip_serializing_if = "Retention::keeps_all")]
     pub history: Retention,
     pub layout: Layout,
@@ -73,8 +85,11 @@ pub struct Config {
     #[serde(with = "venue", default = "Venue::plaza")]
     pub venue: Venue,
     /// `host:port`, at which each machine's `run --machine` takes the orders of `quayside change`.
-    #[serde(default, with = "supervisors", skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(default, with = "by_machine", skip_serializing_if = "BTreeMap::is_empty")]
     pub supervisors: BTreeMap<MachineId, String>,
+    /// For `change --players`: what each machine may be used for.
+    #[serde(default, with = "by_machine", skip_serializing_if = "BTreeMap::is_empty")]
+    pub hosts: Hosts,
     #[serde(with = "by_name")]
     pub parts: BTreeMap<Address, Post>,
     // Gains groups that are whole again about a minute after a machine dies, with nobody there. Off, because it takes a machine
@@ -174,6 +189,8 @@ impl Config {
             layout,
             venue: Venue::plaza(),
             supervisors: BTreeMap::new(),
+            machine_cores: None,
+            hosts: Hosts::new(),
             parts: BTreeMap::new(),
             home: None,
             repair_after_s: None,

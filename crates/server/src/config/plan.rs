@@ -11,7 +11,8 @@ use std::os::unix::net::{SocketAddr, UnixDatagram};
 use quayside_cluster::protocol::address::{GateId, MachineId, NodeId};
 use quayside_cluster::{Address, Layout};
 
-use super::{Config, Dealer, Listen, Post, address, teams};
+use super::needs::PLAYERS_PER_SHARD;
+use super::{Config, Deal, Dealer, Demand, Hosts, Listen, Post, address, teams};
 use crate::{Misuse, misuse};
 
 /// Below those that Linux usually hands to outgoing connections, so that a part's port is still free when it
@@ -20,17 +21,11 @@ const LOCAL_PORTS: Range<u16> = 10_240..32_768;
 const PORTS_IN_A_BLOCK: u16 = 32;
 /// The most for a gate's thread, once another gate has failed. On a quiet core their round then takes 20 ms of a tick's 33.
 const LOCAL_PLAYERS_PER_THREAD: u32 = 1250;
-/// The same on a cloud's shared cores, with 30 inputs a second from each.
-const PLAYERS_PER_THREAD: u32 = 600;
-/// Those of a machine of eight cores.
-const USUAL_THREADS: u16 = 7;
 /// Each gate follows the whole crowd, so few are cheapest. With this many, players still have partners when one has failed.
 const ENOUGH_GATES: u16 = 3;
 /// A smaller show makes do with one less.
 const FEW_PLAYERS: u32 = 400;
-/// At 30 inputs a second each they keep a leader half busy. A further shard costs most of a core, however idle it is.
-const PLAYERS_PER_SHARD: u32 = 10_000;
-const MOST_SHARDS: u16 = 64;
+pub(super) const MOST_SHARDS: u16 = 64;
 const NODES_PER_MACHINE: u16 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,9 +41,7 @@ pub struct Size {
 impl Size {
     /// There are enough gates, of so many `threads` each, that the players of a dead one fit on the rest.
     pub fn for_machines(machines: u16, nodes: u16, players: u32, threads: Option<u16>) -> Size {
-        let survivors = players.div_ceil(PLAYERS_PER_THREAD * u32::from(threads.unwrap_or(USUAL_THREADS)));
-        let gates = (survivors + 1).min(machines.into()) as u16;
-        let gates = gates.max(fewest_gates(players, machines));
+        let gates = Demand { gate_threads: threads, ..Demand::new(players) }.gates(0, machines.into());
         Size { nodes, gates, gate_threads: None, shards: shards_for(players, MOST_SHARDS), machines }
     }
 
@@ -89,7 +82,7 @@ impl Size {
     }
 }
 
-fn fewest_gates(players: u32, room_for: u16) -> u16 {
+pub(super) fn fewest_gates(players: u32, room_for: u16) -> u16 {
     (ENOUGH_GATES - u16::from(players <= FEW_PLAYERS)).min(room_for).max(ENOUGH_GATES - 1)
 }
 
@@ -98,7 +91,7 @@ pub fn threads_for_cores(cores: usize) -> u8 {
     (cores - cores / 8).clamp(1, u8::MAX.into()) as u8
 }
 
-fn shards_for(players: u32, most: u16) -> u8 {
+pub(super) fn shards_for(players: u32, most: u16) -> u8 {
     players.div_ceil(PLAYERS_PER_SHARD).clamp(1, most.into()) as u8
 }
 
@@ -189,9 +182,32 @@ impl Config {
     }
 
     /// `zones` has each machine's, or is empty.
-    pub fn place_in_zones(&mut self, size: Size, mut ports: Ports, zones: &[String]) -> Result<(), Misuse> {
+    pub fn place_in_zones(&mut self, size: Size, ports: Ports, zones: &[String]) -> Result<(), Misuse> {
+        self.put(size.deal(self.layout, zones), size, ports, |machine| zones.get(machine.index()).cloned())
+    }
+
+    /// It notes under `[hosts]` what the parts' own lines do not say of their machines.
+    pub fn place_as_dealt(&mut self, deal: &Deal, ports: Ports, hosts: &Hosts) -> Result<(), Misuse> {
+        self.layout = deal.layout;
+        self.put(deal.parts.iter().copied(), deal.size, ports, |machine| hosts[&machine].zone.clone())?;
+        let busy = self.machines();
+        self.hosts = hosts.clone();
+        self.hosts.retain(|machine, host| {
+            host.zone.take_if(|_| busy.contains(machine));
+            *host != Default::default()
+        });
+        Ok(())
+    }
+
+    fn put(
+        &mut self,
+        dealt: impl Iterator<Item = (Address, MachineId)>,
+        size: Size,
+        mut ports: Ports,
+        zone_of: impl Fn(MachineId) -> Option<String>,
+    ) -> Result<(), Misuse> {
         let earlier = std::mem::take(&mut self.parts);
-        for (part, machine) in size.deal(self.layout, zones) {
+        for (part, machine) in dealt {
             let earlier = earlier.get(&part);
             let inner = ports.next(machine, earlier.map(|post| post.inner.as_str()))?;
             let public = matches!(part, Address::Gate(_))
@@ -202,7 +218,7 @@ impl Config {
                 part,
                 Post {
                     machine,
-                    zone: zones.get(machine.index()).cloned(),
+                    zone: zone_of(machine),
                     inner,
                     public: public.transpose()?,
                     threads,

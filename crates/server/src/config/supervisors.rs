@@ -1,9 +1,8 @@
 //! Where each machine's supervisor is: the `run --machine` or the `up` that starts its parts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use quayside_cluster::protocol::address::MachineId;
-use serde::{Deserialize, Deserializer, Serializer, de};
 
 use super::{Config, address};
 
@@ -33,22 +32,4 @@ impl Config {
             None => Ok(()),
         }
     }
-}
-
-pub fn serialize<S: Serializer>(map: &BTreeMap<MachineId, String>, to: S) -> Result<S::Ok, S::Error> {
-    to.collect_map(map.iter().map(|(machine, address)| (machine.0.to_string(), address)))
-}
-
-pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeMap<MachineId, String>, D::Error> {
-    let mut supervisors = BTreeMap::new();
-    for (typed, address) in BTreeMap::<String, String>::deserialize(from)? {
-        let number =
-            typed.parse().map_err(|_| de::Error::custom(format!("`{typed}` is no machine's number")))?;
-        if supervisors.insert(MachineId(number), address).is_some() {
-            return Err(de::Error::custom(format!(
-                "{number} is there twice, in two spellings; renumber one"
-            )));
-        }
-    }
-    Ok(supervisors)
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
 
-use super::{Config, teams};
+use super::{Config, Hosts, teams};
 use crate::{Misuse, misuse};
 
 /// The zone of each of so many machines, which take `zones` in turn.
@@ -31,6 +31,15 @@ impl Dealer {
         Dealer { machines: machines.into_iter().map(machine).collect() }
     }
 
+    pub(super) fn of(hosts: &Hosts) -> Dealer {
+        Dealer { machines: hosts.iter().map(|(&machine, host)| (machine, (host.zone.clone(), 0))).collect() }
+    }
+
+    /// For a part that is there already.
+    pub(super) fn count(&mut self, machine: MachineId) {
+        self.machines.entry(machine).or_default().1 += 1;
+    }
+
     /// For adding a group to a cluster's log. It uses the machines that have some replica, director or archive already.
     pub fn beside_the_log(config: &Config) -> Dealer {
         let mut machines = BTreeMap::new();
@@ -44,11 +53,22 @@ impl Dealer {
 
     /// Parts that stand in for each other go to different machines, then to different zones, and then where there is least.
     pub fn deal(&mut self, team: impl IntoIterator<Item = Address>) -> Vec<(Address, MachineId)> {
+        self.deal_among(team, &Vec::from_iter(self.machines.keys().copied()))
+    }
+
+    /// Of machines that are otherwise equal, the first of these is taken.
+    pub(super) fn deal_among(
+        &mut self,
+        team: impl IntoIterator<Item = Address>,
+        among: &[MachineId],
+    ) -> Vec<(Address, MachineId)> {
+        let turns = BTreeMap::from_iter(among.iter().zip(0..));
         let (mut on_machine, mut in_zone) = (BTreeMap::new(), BTreeMap::new());
         let place = |part| {
             let (&machine, (zone, parts)) = (self.machines.iter_mut())
+                .filter(|(id, _)| turns.contains_key(id))
                 .min_by_key(|(id, (zone, parts))| {
-                    (on_machine.get(*id).copied(), in_zone.get(zone).copied(), *parts)
+                    (on_machine.get(*id).copied(), in_zone.get(zone).copied(), *parts, turns[id])
                 })
                 .expect("there is a machine");
             *on_machine.entry(machine).or_insert(0) += 1;

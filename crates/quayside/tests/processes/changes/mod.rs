@@ -2,6 +2,7 @@
 
 mod deployment;
 mod every_write;
+mod sizes;
 mod stalls;
 mod truthful;
 

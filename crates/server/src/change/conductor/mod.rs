@@ -40,6 +40,8 @@ pub struct Wish {
     pub config: PathBuf,
     /// The file that is to take its place, unless it has been edited where it is.
     pub to: Option<PathBuf>,
+    /// To lay the cluster out for so many.
+    pub players: Option<u32>,
     pub shards: Option<u8>,
     pub replicas: Option<u8>,
     pub new_authority: bool,
@@ -58,6 +60,7 @@ impl Wish {
         Ok(Wish {
             config: config.into(),
             to: None,
+            players: None,
             shards: None,
             replicas: None,
             new_authority: false,
@@ -73,6 +76,7 @@ pub struct Conductor {
     wish: Wish,
     /// Of the new file.
     text: String,
+    is_last: bool,
     originals: Originals,
     token: String,
     lines: BTreeMap<MachineId, Signed>,
@@ -98,7 +102,8 @@ impl Conductor {
             (machine, reply)
         });
         let present = parts_on_file(replies.iter().filter_map(|(_, it)| Some(&it.as_ref().ok()?.0)));
-        let (new, text, moves) = written.wanted(&wish, present.as_ref())?;
+        let running = replies.iter().filter(|(_, reply)| reply.is_ok()).map(|it| it.0).collect();
+        let Wanted { new, text, moves, is_last } = written.wanted(&wish, present.as_ref(), &running)?;
         let with_parts = Vec::from_iter(new.machines().into_iter().map(|it| supervisor_of(&new, it)));
         if let Some(MachineId(machine)) = with_parts.iter().find(|it| !new.supervisors.contains_key(it)) {
             return Err(misuse!(
@@ -136,13 +141,24 @@ impl Conductor {
             voters: plan.voters().into_iter().map(|it| (it, plan.new.supervisors[&it].clone())).collect(),
             longest_stop: wish.longest_stop,
         };
-        let conductor = Conductor { wish, text, originals, token, lines, found, plan, change, _lock };
+        let conductor =
+            Conductor { wish, text, is_last, originals, token, lines, found, plan, change, _lock };
         conductor.check_programs(&build).map(|()| conductor)
     }
 
     /// What would change, in words.
     pub fn differences(&self) -> &[String] {
         &self.plan.differences
+    }
+
+    /// The cluster as it is to be.
+    pub fn wanted(&self) -> &Config {
+        &self.plan.new
+    }
+
+    /// If not, old gates stay until the new ones run, and the same wish takes another change.
+    pub fn is_last(&self) -> bool {
+        self.is_last
     }
 
     /// Whether ticks would stand still for it.
@@ -192,6 +208,15 @@ struct Written {
     text: String,
 }
 
+struct Wanted {
+    new: Config,
+    /// It keeps the operator's comments, unless the options have changed the file.
+    text: String,
+    /// Those that the replicas know of.
+    moves: Moves,
+    is_last: bool,
+}
+
 impl Written {
     fn read(wish: &Wish) -> anyhow::Result<Written> {
         let (now, source) = (Config::load(&wish.config)?, wish.to.as_ref().unwrap_or(&wish.config));
@@ -203,13 +228,13 @@ impl Written {
         Ok(Written { now, new, text: crate::typed::text(source)? })
     }
 
-    /// The file that is wanted, and its text. That keeps the operator's comments, unless the options have changed it.
-    /// Last come the moves that the replicas know of. A part that is not `present` in the cluster is new, and has made none.
+    /// A part that is not `present` in the cluster is new, and has made no move. The `running` machines have answered.
     fn wanted(
         mut self,
         wish: &Wish,
         present: Option<&BTreeSet<Address>>,
-    ) -> anyhow::Result<(Config, String, Moves)> {
+        running: &BTreeSet<MachineId>,
+    ) -> anyhow::Result<Wanted> {
         let (answers, mut moves) = (crate::repair::catch_up(&mut self.now)?, Moves::default());
         for (_, answer) in answers.into_iter().filter(|(part, _)| matches!(part, Address::Log(..))) {
             moves.merge(answer.moves);
@@ -220,9 +245,10 @@ impl Written {
             check_keeps_their_addresses(&self.new, &made)?;
             new.follow(&made);
         }
-        new.lay_out_anew(wish.shards, wish.replicas)?;
+        new.lay_out_anew(wish.shards.filter(|_| wish.players.is_none()), wish.replicas)?;
+        let is_last = wish.players.map_or(Ok(true), |players| new.resize(players, wish.shards, running))?;
         let text = if new == self.new { self.text } else { toml::to_string(&new)? };
-        Ok((new, text, moves))
+        Ok(Wanted { new, text, moves, is_last })
     }
 }
 
@@ -361,7 +387,7 @@ mod tests {
 
         let wish = Wish { to: Some(next.path.clone()), ..Wish::new(&now.path, "test").unwrap() };
         assert_eq!(
-            Written::read(&wish).unwrap().wanted(&wish, None).unwrap().0.supervisors,
+            Written::read(&wish).unwrap().wanted(&wish, None, &BTreeSet::new()).unwrap().new.supervisors,
             next.supervisors
         );
     }

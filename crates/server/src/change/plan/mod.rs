@@ -207,8 +207,8 @@ impl Plan {
 
 /// Whether two files differ in what every part reads: whatever they have, or may come to have, besides where things are.
 pub fn differ_for_all(old: &Config, new: &Config) -> bool {
-    let Config { path, home, layout, keys, parts, supervisors, .. } = new.clone();
-    Config { path, home, layout, keys, parts, supervisors, ..old.clone() } != *new
+    let Config { path, home, layout, keys, parts, supervisors, hosts, machine_cores, .. } = new.clone();
+    Config { path, home, layout, keys, parts, supervisors, hosts, machine_cores, ..old.clone() } != *new
 }
 
 /// Whether a machine's file is the `wanted` one. It has its own `keys`, reads only its own line of `[supervisors]`, and

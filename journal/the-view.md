@@ -59,3 +59,36 @@ with none. The longest step of anybody is 29.7 cm at 30 frames a second, and 14.
 
 Two things in the old copies would have failed at a change of gate. Both ignored final scenes, which are all that a covering partner sends.
 And C forgot a body 24 ticks after its last showing, so the first frame after an outage dropped the farther 200. Ticks are now counted as they come.
+
+## Through each library
+
+`web/test/view.timed.ts` plays each library 150 ms each way from a real cluster of 300 bots, at about 60 frames a second. In TypeScript, Rust, C and C#, 11 of 11 steps
+and 11 of 11 jumps showed in the very next frame. The longest step of anybody, in frames that came on time, was 15 to 18 cm. With 1,000 bots the computer, which had a load
+of about 90 on 32 cores, shut the venue's doors at 500.
+
+**C's picture is drawn before it is taken,** on another thread. An input made after that would show two frames later. So the picture is drawn again after each input, and for the
+time at which the next is expected to be taken. For the same reason an input is no correction: it moves the body at once, and is not faded in.
+
+## What it costs
+
+[The manual](../docs/view.md#what-it-costs) has the times. All were taken under that load, so only comparisons mean much.
+
+| 40,000 in WebAssembly, each pair from one run | `crowd.draw` alone | The view |
+|---|---|---|
+| At first | 1.43, 1.66 ms | 1.99, 2.24 ms |
+| With the sampling closure inlined, which `opt-level = "s"` had not done | 1.39 | 1.87 |
+| With sampling free of branches too (not kept) | 1.38 | 1.92 |
+
+I expected mispredicted branches to be the cost, as who jumps and who walks is random. They were not. Sampling is about 55% of a frame, the no-jump rule 12%, and
+the two copies into JavaScript's columns the rest.
+
+The page's `World`, old and new, was fed the same full house in turn, in Node. With 8,364 people in focus a picture took 13.95 ms before and 13.87 after (the test runner's module
+wrappers inflate both). Hearing a tick went from 0.52 to 0.84 ms, as far bodies are now stood on their floors on the page's thread, and no longer in its worker.
+
+**The download grew** from 163 to 227 kB of gzipped WebAssembly. The largest parts are the body's step, 29 kB before gzip with its vector code spelt out in scalars, and the world's ground.
+A client that never asks for a view still downloads that. A second module would spare it, and was not tried.
+
+## Left over
+
+- TypeScript's `Ground` is still its own approximation of the world's. It is released, and the page uses it for its camera and stage.
+- C and C# were not timed among 40,000, for want of a gate that sends so many over a socket on one computer.

@@ -86,6 +86,8 @@ test.skipIf(!RECORDING)(
         );
       const without = await costOfAPicture(page);
       await page.evaluate(playInstead, [PLAYER, json]);
+      // On a busy computer the worker takes many seconds to read the recording.
+      await page.waitForFunction(() => quayside.world.drawn > 10_000, undefined, { timeout: PATIENCE_MS });
       await page.waitForTimeout(MEASURED_MS);
       const cost = await costOfAPicture(page);
       const [figures, count] = await page.evaluate(

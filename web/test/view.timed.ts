@@ -3,7 +3,7 @@
 // Each program draws 2,400 frames, 16 ms apart. In frame 100 of every 200 it steps east and jumps, and ten frames later it
 // stops. For each frame it prints: its time and its cost in seconds, the player's x and z, the bodies, and anybody's longest step.
 import { execFile } from "node:child_process";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
@@ -97,16 +97,21 @@ test.each([
 });
 
 test("the manual's game draws the whole crowd in Chromium, and walks by its keys", async () => {
-  const [url, browser] = await Promise.all([serve(join(import.meta.dirname, "../client")), launchChromium()]);
+  symlinkSync(join(import.meta.dirname, "../client"), join(work, "client"));
+  const [url, browser] = await Promise.all([serve(work), launchChromium()]);
   onTestFinished(() => browser.close());
   const page = await browser.newPage({ viewport: { width: 800, height: 600 } });
-  const imports = { "quayside-client": "/dist/index.js", "#websocket": "/dist/line/websocket.js" };
+  const imports = {
+    "quayside-client": "/client/dist/index.js",
+    "#websocket": "/client/dist/line/websocket.js",
+  };
   const admission = JSON.stringify(await demo.admit(5, { area: [99, 44, 101, 46] }));
   const body = `<script type=importmap>${JSON.stringify({ imports })}</script><canvas width=780 height=580></canvas>
-    <script type=module>import { play } from "/examples/crowd.js";
+    <script type=module>import { play } from "/client/examples/crowd.js";
     window.game = await play(${admission}, document.querySelector("canvas"))</script>`;
-  await page.route(`${url}/`, (route) => route.fulfill({ body, contentType: "text/html" }));
-  await page.goto(url);
+  writeFileSync(join(work, "game.html"), body);
+  page.on("pageerror", console.error);
+  await page.goto(`${url}/game.html`);
   await page.waitForFunction((bots) => "game" in window && game.view().count > bots, BOTS, {
     timeout: 60_000,
   });

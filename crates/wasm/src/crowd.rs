@@ -112,11 +112,11 @@ impl Canvas {
         let mut count = 0;
         self.ends.clear();
         for run in &runs {
-            for it in run.samples() {
+            run.each(|it| {
                 (body[count], position[count], velocity[count]) = (it.body.0, it.metres, it.velocity);
                 (facing[count], pose[count], size[count]) = (it.facing, it.pose, it.size.eighths());
                 count += 1;
-            }
+            });
             self.ends.push(count);
         }
         object! {

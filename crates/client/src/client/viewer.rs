@@ -46,6 +46,9 @@ impl Viewer {
             }
         }
         session.take_showings().for_each(|showing| view.add(showing));
+        if session.crowd().is_none() {
+            view.forget_far();
+        }
     }
 
     pub fn hear(&mut self, session: &Session, now: Duration, event: &Event<'_>) {
@@ -59,5 +62,26 @@ impl Viewer {
             }
             _ => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_wire::SessionId;
+    use quayside_world::Tick;
+
+    use super::*;
+    use crate::{CrowdWish, Showing};
+
+    #[test]
+    fn the_whole_crowd_leaves_the_view_as_soon_as_it_is_not_wanted() {
+        let (mut viewer, mut session) = (Viewer::default(), Session::new("ticket", SessionId(1)));
+        session.watch_crowd(CrowdWish::Decode);
+        viewer.view(&mut session, Duration::ZERO).add(Showing { tick: Tick(30), ..Showing::default() });
+        let slices = [CrowdWish::Decode, CrowdWish::None].map(|wish| {
+            session.watch_crowd(wish);
+            viewer.view(&mut session, Duration::ZERO).far().at(30.0, None).count()
+        });
+        assert_eq!(slices, [1, 0]);
     }
 }

@@ -106,6 +106,16 @@ impl<'a> Run<'a> {
         self.tracks.iter().filter(move |track| self.has(track)).map(move |track| self.sample(track))
     }
 
+    /// The same as [`Run::samples`], for a loop that has to be fast where code is optimised for size.
+    #[inline(always)]
+    pub fn each(self, mut take: impl FnMut(Sample)) {
+        for track in self.tracks {
+            if self.has(track) {
+                take(self.sample(track));
+            }
+        }
+    }
+
     pub(super) fn figures(self) -> impl Iterator<Item = Figure> {
         self.samples().map(move |Sample { body, metres, facing, pose, size, .. }| {
             let facing = (!facing.is_nan()).then(|| (facing / TAU * 256.0).round() as i32 as u8);

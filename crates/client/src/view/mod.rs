@@ -129,6 +129,11 @@ impl LiveView {
         *self = LiveView { floors: self.floors.take(), ..LiveView::default() };
     }
 
+    /// For a player who no longer wants the whole crowd.
+    pub fn forget_far(&mut self) {
+        self.far = Drawing::default();
+    }
+
     /// The player has made this input.
     pub fn act(&mut self, now: f64, input: Stamped) {
         self.own.iter_mut().for_each(|own| own.act(now, input));
@@ -225,11 +230,10 @@ impl DrawnBody {
     }
 }
 
+#[inline(never)]
 fn put_far(run: Run<'_>, bodies: &mut Vec<DrawnBody>) {
     bodies.reserve(run.most());
-    for sample in run.samples() {
-        bodies.push(DrawnBody::far(sample));
-    }
+    run.each(|sample| bodies.push(DrawnBody::far(sample)));
 }
 
 /// Among those from `start` on, in place of any with its id.
@@ -241,6 +245,7 @@ fn put_in_order(body: DrawnBody, bodies: &mut Vec<DrawnBody>, start: usize) {
 }
 
 /// Takes each body back from its aim to as far as it has got since it was `earlier`. Both are by id.
+#[inline(never)]
 fn follow(bodies: &mut [DrawnBody], earlier: &[DrawnBody], seconds: f32) {
     let (mut at, easy) = (0, (HURRY * seconds).powi(2));
     for body in bodies {

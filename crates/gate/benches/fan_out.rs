@@ -31,6 +31,8 @@ fn main() {
     let (pit, plaza) = ([70.0, 10.0, 130.0, 70.0], [2.0, 75.0, 198.0, 158.0]);
     let full_house = lively(Crowd::scattered(1, 1, &[(20_000, pit), (20_000, plaza)]));
     let quarter = lively(Crowd::scattered(1, 1, &[(5_000, [85.0, 10.0, 115.0, 40.0]), (5_000, plaza)]));
+    let with_poses =
+        lively(Crowd { performers: 4, ..Crowd::scattered(1, 1, &[(20_000, pit), (20_000, plaza)]) });
     let parade = lively(Crowd::scattered(1, 1, &[(20_000, pit), (20_000, [2.0, 2.0, 5000.0, 200.0])]));
 
     println!("                    us a player-second     us a tick");
@@ -40,6 +42,7 @@ fn main() {
         ("a quarter", &quarter, 2000),
         ("full house", &full_house, 400),
         ("full house", &full_house, 1000),
+        ("with poses", &with_poses, 1000),
         ("full house", &full_house, 2000),
         ("full house", &full_house, 5000),
         ("full house", &full_house, 10_000),
@@ -53,7 +56,7 @@ fn main() {
 
 fn measure(name: &str, crowd: Crowd, players: u32) {
     let mut rig = Rig::new(crowd, 48);
-    rig.keep_packets = false;
+    (rig.keep_packets, rig.dancers) = (false, 1..1 + rig.crowd.performers);
     for player in 1..=players {
         if player % 500 == 1 {
             rig.run(ms(100));
@@ -103,7 +106,7 @@ fn lively(plain: Crowd) -> Crowd {
         for body in &mut bodies {
             let (id, beat) = (body.id.0, (tick + body.id.0 % 5) % 14);
             let elevation = (id % 2 * beat * (14 - beat)) as i32 * units(0.006);
-            *body = Body::grown(body.id, body.place()).at_elevation(elevation);
+            *body = Body::grown(body.id, body.place()).at_elevation(elevation).in_role(body.role());
             let intent = Intent { facing: (id + u32::from(id % 3 == 0) * tick) as u8, ..Intent::default() };
             inputs.push(Input { body: body.id, number: InputNumber(1 + (tick + id % 3) / 3), intent });
         }

@@ -12,7 +12,7 @@ use quayside_cluster::protocol::finality::{Announcement, Checkpoint, FootprintMa
 use quayside_cluster::protocol::ids::{AssignmentId, Epoch, LotId, SessionKey};
 use quayside_cluster::protocol::message::{
     Admitted, Answers, ControlUpdate, Endings, Lane, LiveGates, NotLeader, People, SessionEnd, SessionReply,
-    SessionRequest, Submit, Submitted,
+    SessionRequest, Streamed, Submit, Submitted,
 };
 use quayside_cluster::{Address, Event, Layout, Message, Outbox, Part};
 use quayside_gate::{Carrier, ConnectionId, Gate, Identity, Transmit};
@@ -105,6 +105,8 @@ pub struct Rig {
     /// After each tick's start.
     pub announce_after: fn(Tick) -> Duration,
     pub predict_after: fn(Tick) -> Duration,
+    /// Performers at another gate, who each stream 128 bytes in every second tick.
+    pub dancers: std::ops::Range<u32>,
 
     pub packets: Vec<(Time, ConnectionId, Vec<u8>)>,
     pub keep_packets: bool,
@@ -195,6 +197,7 @@ impl Rig {
             starved_until: Time::default(),
             announce_after: |_| ms(320),
             predict_after: |_| ms(20),
+            dancers: 0..0,
             packets: Vec::new(),
             keep_packets: true,
             bytes: [0; 2],
@@ -336,6 +339,11 @@ impl Rig {
         while self.now
             >= SCHEDULE.start_of(self.next_provisional) + (self.predict_after)(self.next_provisional)
         {
+            let tick = self.next_provisional;
+            for body in self.dancers.clone().filter(|_| tick.0.is_multiple_of(2)).map(BodyId) {
+                let sample = quayside_wire::Sample { body, tick, bytes: [0; 128].into() };
+                self.tell(Address::Gate(GateId(9)), Streamed(sample).into());
+            }
             self.show(self.next_provisional, Lane::Provisional);
             self.next_provisional = self.next_provisional.next();
         }

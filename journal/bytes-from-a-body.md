@@ -51,8 +51,25 @@ With `quayside rehearse`, four such performers with 5 ms of jitter, and a debug 
 
 So a pose is about as old as the frame that it rides with. In the second run a frontend lost over a third of its time. Each gap of over 66 ms between two rounds costs a sample, which is the price of keeping only the newest.
 
+## The whole crowd had no room to give
+
+The guess was that a full house leaves 65 kbit/s to spare, as players take about 200 of their 300. `cargo bench --bench whole_crowd poses` plays the peak with four streams, and showed otherwise:
+the mean fits, but keys and what is sent again after a loss need the slack. Lines lose 2% in bursts. The guard is 99% shown.
+
+| | Shown: 6 players at 300 kbit/s | Whole after | 6 at 265 to 280 | One at 200 | Samples a second, of 60, at 300 |
+|---|---|---|---|---|---|
+| No streams | 99.96% or more | 6 to 8.5 s | 99.96% or more | 75% | |
+| Streams always go first | Two at 96% | 10.5 to 13 s, and two not in 15 | 78 to 98% | 24% | 57 or 58 |
+| Half their allowance while the crowd is 6 ticks behind, or lacks slices | One at 98.8% | 8 to 11.5 s, and one not in 15 | Three at 96.6%, one at 99.45% | 48% | 52 to 57 |
+| **The same, but a quarter while it lacks slices** | 99.96% or more | 7.5 to 12 s | Three at 96.6% | 61% | 52 to 57 |
+
+The second row was measured before other changes to what gates send, which moved the first by under 4 points. The figure of 6 ticks was the only one tried.
+
+`cargo bench --bench fan_out 1000`, built as the tests are, on a busy computer, three times in turn: frames took 424, 387 and 371 µs a player-second, and 476, 477 and 469 with four performers streaming. That includes showing their bodies.
+A frame's packet grew from 794 bytes to 1,065.
+
 ## What is left
 
-- A full house has not been run with streams. They take 65 kbit/s from the whole crowd, whose guards may then be missed.
+- A full house has not been run with streams on real machines. A gate that often stalls leaves its players about 270 kbit/s, and some of those then lack a thirtieth of the crowd.
 - The broadcast is made from history, which has no samples. An archive would have to be sent them, and three archives would not hold the same ones.
 - Fans' words could use the same message and the same relay. They need another choice of listeners than "everyone", a queue in place of the newest, and muting, blocking and a filter.

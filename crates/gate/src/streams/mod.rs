@@ -16,9 +16,13 @@ use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 pub use self::relay::StreamRelay;
 use crate::outgoing::Outgoing;
 use crate::players::{Player, StreamCursor};
+use crate::view::PieceRing;
 
 /// Bytes a second for all streams together, headers included: a quarter of a full budget. The whole crowd needs the rest.
-type Allowance = TokenBucket<9_375, { MAX_DATAGRAM as u64 }>;
+const BYTES_A_SECOND: u64 = 9_375;
+type Allowance = TokenBucket<BYTES_A_SECOND, { MAX_DATAGRAM as u64 }>;
+/// A player whose whole crowd has waited for so many ticks gets half of that until it has caught up, and one who lacks slices a quarter.
+const CROWD_IS_BEHIND_BY: u64 = 6;
 /// A sample that has not gone to a player so long after it came never does.
 const LATE_AFTER: Duration = Duration::from_millis(200);
 /// One that has taken longer than this to come was held up on its way, and later ones are behind it.
@@ -122,13 +126,15 @@ impl Streams {
         player: &mut Player,
         (now, next_frame): (Time, Duration),
         in_packet: usize,
+        pieces: &PieceRing,
         outgoing: &mut Outgoing,
     ) -> usize {
         let StreamCursor { round, mut owed, turn: first } = player.sight.streams;
         let (missed, count) = (self.round.wrapping_sub(round), self.places.len());
         let room = player.traffic.left_over(now, next_frame).min(MAX_DATAGRAM.saturating_sub(in_packet));
         // The whole crowd's message follows, even if it is empty: its receipts measure the line.
-        let (room, mut bytes, mut turn) = (room.saturating_sub(CrowdWriter::EMPTY_BYTES), 0, None);
+        let room = room.saturating_sub(CrowdWriter::EMPTY_BYTES).min(self.share_of(player, pieces));
+        let (mut bytes, mut turn) = (0, None);
         for place in (0..count).map(|nth| (usize::from(first) + nth) % count) {
             let (bit, on_air) = (1 << place, self.places[place].as_ref().and_then(|it| it.on_air.as_ref()));
             let is_owed = |it: &&OnAir| owed & bit != 0 || self.round.wrapping_sub(it.round) < missed;
@@ -148,5 +154,16 @@ impl Streams {
         player.sight.streams = StreamCursor { round: self.round, owed, turn: turn.unwrap_or(first) };
         player.traffic.spend(now, bytes);
         in_packet + bytes
+    }
+
+    /// The most that streams may take of this round's packet. A narrow line has no frame in some rounds, and no room to share.
+    fn share_of(&self, player: &Player, pieces: &PieceRing) -> usize {
+        let crowd = player.viewer.as_ref().and_then(|viewer| viewer.crowd.as_ref());
+        let one_round_in = match crowd.filter(|_| !player.traffic.is_narrow()) {
+            Some(crowd) if !crowd.has_every_slice() => 4,
+            Some(crowd) if crowd.backlog(pieces) >= CROWD_IS_BEHIND_BY => 2,
+            _ => return MAX_DATAGRAM,
+        };
+        usize::from(self.round.is_multiple_of(one_round_in)) * (BYTES_A_SECOND / TICKS_PER_SECOND) as usize
     }
 }

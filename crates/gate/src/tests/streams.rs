@@ -158,3 +158,17 @@ fn a_session_that_streams_too_often_sends_its_newest_in_each_tick_and_a_fans_is_
     let heard = Vec::from_iter(viewers[1].seen.samples.iter().map(|it| it.0.tick));
     assert!(heard.len() > 10 && heard.is_sorted_by(|a, b| a < b), "{heard:?}");
 }
+
+#[test]
+fn streams_give_way_while_a_newcomer_is_sent_the_whole_crowd_and_no_longer() {
+    let crowd = Crowd { performers: 4, ..Crowd::scattered(1, 1, &[(9_000, [2.0, 2.0, 50.0, 40.0])]) };
+    let mut rig = Rig::new(crowd, 2);
+    rig.dancers = 1..5;
+    rig.run(ms(2_000));
+    let mut viewers = [Viewer::new(&mut rig, 500, Line::default())];
+    let [first, _, later] = [1_000, 7_000, 1_000].map(|span| {
+        watch(&mut rig, &mut viewers, ms(span), 1_000);
+        std::mem::take(&mut viewers[0].seen).samples.len()
+    });
+    assert!((8..=24).contains(&first) && later == 60, "{first}, and then {later}");
+}

@@ -25,9 +25,10 @@ A partner covered a tick that had not had a round 60 ms after it heard of it, or
 | Two thirds | 2.71 | 185 |
 | Unsent at 445 ms | 1.37 | 181 |
 | Three shows with passes of 10 ms: before | 2.33 | 186 |
-| All, with 70 and 455 ms | **0.96** | 156 |
+| All, with 70 and 455 ms | 0.96 | 156 |
+| **Kept:** that, but 25 ms for a tick that is unheard | **1.27** | 157 |
 
-No tick was late in any row. Three quarters of what is left is for the gate that loses half its time.
+No tick was late in any row. In the row with 0.96, three quarters of the cover is for the gate that loses half its time.
 
 **The first step alone made it worse.** The ticks that were no longer covered at 400 were covered at 430, and heartbeats that waited added some. We had expected the most from it.
 
@@ -35,6 +36,7 @@ No tick was late in any row. Three quarters of what is left is for the gate that
 With stalls of 5 to 120 ms it changed nothing that we can tell from chance: 77 and 89 late ticks of 2,400 when all six gates lose a tenth, and 50 and 33 when two lose half.
 But a test of the ceiling then no longer filled its second to the 250 kbit that it asks as evidence, with two thirds or with 40 ms, and a partner that steps in early has more time for a stall of its own.
 We had blamed the wrong thing, or not all of it: with 25 ms that second was still 249.6 kbit. The test's players now act in every tick, and so are sent more.
+So two thirds is worth another try: in the three shows of a peak it left 0.3% of ticks sent twice, against 0.85.
 
 ## Copies of inputs
 
@@ -44,7 +46,7 @@ And one late answer had every copy sent twice for 10 s, as did one lost frame fo
 The second packet is there in case the first is lost just when the player's own gate fails too. If a line loses one packet in 200, that is one input in 20,000 even while gates fail for one in a hundred.
 So a client now counts the messages that it misses, and sends the second packet only if that is over 1.2%, or it does not know yet. An input with no time to spare still goes twice, and one's own gate is still sent its repeat.
 
-Before, `slow_gates 2 "a peak"` counted 5.6 packets a second to a partner from within 80 ms, 13.6 from 80 to 160, and 40.4 from further.
+Before, `slow_gates 2 "a peak"` counted 5.6 packets a second to a partner from within 80 ms, 13.6 from 80 to 160, and 40.4 from further. It now counts **4.5, 9.6 and 29.2,** over shows of which the first third passes before a client knows its line.
 
 A line that loses much on the way up and nothing on the way down now has one copy where it had two. That matters only while its gate has failed.
 

@@ -211,17 +211,14 @@ mod tests {
         }
     }
 
-    /// As on real shared machines.
+    /// As on real shared machines, where indexing takes most of what is forgiven.
     #[test]
-    fn a_gate_that_loses_a_third_of_its_time_in_short_stalls_takes_no_newcomers_and_keeps_its_players() {
-        let hosts = |_, nth| if nth == 0 { Host(0.4, [5.0, 20.0]) } else { SOUND };
-        let (mut left, mut is_behind) = (Vec::from_iter((0..1000).map(BodyId)), false);
-        play(1, 1800, hosts, |_, lag| {
-            let batch = lag.take_batch();
-            left.retain(|&body| !batch.has(body));
-            is_behind = lag.timeliness() > Timeliness::InTime;
-        });
-        assert!(is_behind && left.len() >= 900, "{} are left", left.len());
+    fn a_gate_whose_short_stalls_endanger_no_tick_takes_no_newcomers_and_keeps_its_players() {
+        let mut lag = Lag::default();
+        for millis in [5, 30, 20, 10].into_iter().cycle().take(1800) {
+            lag.count(Duration::from_millis(millis), Some(Duration::ZERO));
+        }
+        assert_eq!((lag.timeliness(), lag.take_batch().length), (Timeliness::Slow, 0));
     }
 
     #[test]

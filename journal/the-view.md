@@ -85,6 +85,10 @@ the two copies into JavaScript's columns the rest.
 The page's `World`, old and new, was fed the same full house in turn, in Node. With 8,364 people in focus a picture took 13.95 ms before and 13.87 after (the test runner's module
 wrappers inflate both). Hearing a tick went from 0.52 to 0.84 ms, as far bodies are now stood on their floors on the page's thread, and no longer in its worker.
 
+In Chromium, on that busy computer, **neither page kept to the 4 ms** that 40,000 may add to a picture. From the pit, the stage and the air, the old page added 6.0, 2.8 and 3.3 ms.
+The new one added 4.7, 4.6 and 3.2 in one run. In another, at a load that rose to 230, it added 6.0 and 6.1 and ran out of time. Earlier runs of both gave less, or failed with no crowd at all: the test did
+not wait for its recording to be read, and now does. The benchmarks' figures are of the old page, and a quiet computer has still to time the new one.
+
 **The download grew** from 163 to 227 kB of gzipped WebAssembly. The largest parts are the body's step, 29 kB before gzip with its vector code spelt out in scalars, and the world's ground.
 A client that never asks for a view still downloads that. A second module would spare it, and was not tried.
 

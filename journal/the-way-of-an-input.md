@@ -80,7 +80,14 @@ The three in bold are kept, and add no packet.
 
 **Wrong guesses.** We took most batches to miss their entry on these hosts, and that to be the tail. But where a hop's time is spread widely, a batch waits half a beat however the two are phased.
 We also expected a saved hop to be worth 3 ms. Probably the slowest of the others then takes its place.
-And for a while the simulator's expected failure about an input that is missing for 31 ms on slow disks passed, which we took for a gain. It was a new deal: of eight seeds, seven have under 6 ms, and that test's has one input that misses a frame. We did not trace it.
+And for a while the simulator's expected failure about an input that is missing for 31 ms on slow disks passed, which we took for a gain. It was a new deal: of eight seeds, seven have under 6 ms, and that test's has one input that misses a frame. 
+## A frame that was missed at each handoff
+
+A trace of that input showed its body being handed off. An owner pulled the inputs of the next tick's members and of its rim. But its pass starts from the tick before, so it showed the body that was going once more, without its newest inputs.
+The owner now pulls those too, and the expected failure is a test. A full house has 4,000 handoffs a second, so by arithmetic up to one input in 300 showed a frame late for this. The tables above were made before it was mended.
+
+The longest that an input was missing, over eight seeds, fell from 31 ms to 2.3. The new deal failed another test, of when the median tick's last pass begins. It counted a lot as late that was empty and rested for a moment,
+which with twelve players in eight lots was so in nearly half the ticks. Such a lot is now left out, and four seeds have 7.6 to 7.8 ms. While lots are being dealt out some passes still wait their full 30 ms, which we did not trace.
 
 ## From the announcement to the last gate
 

@@ -143,7 +143,7 @@ pub fn come_and_go(bodies: &mut Vec<Body>, tick_events: &TickEvents, belongs: im
     relocate_all(bodies, tick_events.relocated());
 }
 
-fn given(lot: LotId, tick_events: &TickEvents) -> Vec<BodyId> {
+pub fn given(lot: LotId, tick_events: &TickEvents) -> Vec<BodyId> {
     sorted(
         tick_events
             .handoffs

@@ -180,7 +180,10 @@ impl FinalLane {
         let held = self.history.bodies(self.done).expect("a running lane has its last tick").clone();
         if !self.feed.is_aimed_at(tick_events.tick) {
             let rim = self.owner_state.iter().flat_map(|owner_state| owner_state.provisional.rim());
-            let rim = Vec::from_iter(rim.chain(self.expected(tick_events.tick, context)));
+            // Until this tick is stepped, passes start from the last, and so still show those who are handed off in it.
+            let going =
+                crowd::given(self.lot, tick_events).into_iter().filter(|_| self.owner_state.is_some());
+            let rim = Vec::from_iter(rim.chain(going).chain(self.expected(tick_events.tick, context)));
             self.feed.aim(tick_events.tick, &crowd::members(self.lot, tick_events, &held), &rim, context);
         }
         self.feed.wake(context);

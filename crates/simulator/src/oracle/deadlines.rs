@@ -53,6 +53,7 @@ pub struct Deadlines {
     sealed: BTreeMap<ShardId, BTreeMap<Tick, Duration>>,
     announced: BTreeMap<Tick, Duration>,
     predicted: BTreeMap<LotId, BTreeMap<Tick, Duration>>,
+    empty_passes: BTreeSet<(LotId, Tick)>,
     scenes: BTreeMap<(Lane, Address), BTreeMap<LotId, BTreeMap<Tick, Duration>>>,
     faults: BTreeMap<usize, Outage>,
 }
@@ -88,7 +89,8 @@ impl Deadlines {
         self.announced.entry(tick).or_insert(now);
     }
 
-    pub fn predicted(&mut self, now: Duration, lot: LotId, frame: Tick) {
+    pub fn predicted(&mut self, now: Duration, lot: LotId, frame: Tick, is_empty: bool) {
+        self.empty_passes.extend(is_empty.then_some((lot, frame)));
         self.predicted.entry(lot).or_default().entry(frame).or_insert(now);
     }
 
@@ -113,7 +115,13 @@ impl Deadlines {
                     .into_iter()
                     .all(|ticks| frames.range(ticks).next().is_some())
             };
-            let predicted = self.predicted.values().filter(has_passes).map(reached).max().unwrap_or_default();
+            // Nor is one late that has stopped them for a moment, with nobody in its last.
+            let rests = |lot: LotId, frames: &BTreeMap<Tick, Duration>| {
+                let last = frames.range(..=tick).next_back();
+                last.is_some_and(|(&last, _)| last < tick && self.empty_passes.contains(&(lot, last)))
+            };
+            let at_work = self.predicted.iter().filter(|&(&lot, frames)| !rests(lot, frames)).map(|it| it.1);
+            let predicted = at_work.filter(has_passes).map(reached).max().unwrap_or_default();
             let scenes = [Lane::Provisional, Lane::Final].map(|lane| {
                 let gates = self.scenes.iter().filter(|((of, _), _)| *of == lane).map(|(_, lots)| lots);
                 let mut times = Vec::from_iter(

@@ -58,7 +58,8 @@ fn where_seals_are_slow_to_come_a_pass_does_not_wait_for_them() {
 }
 
 /// An input must be on two disks, and its mark on two more, before it is answered. That takes 50 ms here.
-fn assert_slow_disks_keep_no_input_from_a_pass_for(longest: Duration) {
+#[test]
+fn an_input_that_slow_disks_have_yet_to_sync_is_in_a_pass_within_30_ms() {
     let harmless =
         Steal { from: Tenant::Part(Address::Archive(ArchiveId(0))), stall_ms: 1..2, gap_ms: 100..200 };
     let script = Script::in_weather(6, vec![harmless], 1);
@@ -67,18 +68,7 @@ fn assert_slow_disks_keep_no_input_from_a_pass_for(longest: Duration) {
     assert!(median(&show, |it| it.sealed) > ms(328) && show.accepted > 200);
     let predicted = median(&show, |it| it.predicted) - script.slow_passes.1;
     assert!(predicted < ms(15), "{predicted:?}");
-    assert!(show.longest_missing < longest, "an input was missing for {:?}", show.longest_missing);
-}
-
-#[test]
-fn a_pass_has_the_inputs_that_slow_disks_have_yet_to_sync() {
-    assert_slow_disks_keep_no_input_from_a_pass_for(quayside_wire::TICK);
-}
-
-#[test]
-#[should_panic(expected = "an input was missing")]
-fn an_input_that_slow_disks_have_yet_to_sync_is_in_a_pass_within_30_ms() {
-    assert_slow_disks_keep_no_input_from_a_pass_for(ms(30));
+    assert!(show.longest_missing < ms(30), "an input was missing for {:?}", show.longest_missing);
 }
 
 /// One gate of three stalls again and again.

@@ -46,10 +46,10 @@ The 2 s of an intent are a deadline, so a venue that is starved enough misses th
 
 | Verdict | Rested on | Now |
 |---|---|---|
-| An intent ended late | No late tick nearby | Also on how late. It breaks P4 if the recorded waits of the worst gate thread and the worst replica, with 200 ms for each election, cover all of that. Otherwise P6 |
-| An intent ended early | No tick sent 1.4 s late | P4 too if those waits exceed the 300 ms that a report has to spare |
-| A body joined over 2 s after its player gave up | Nothing | P4 if those waits cover the rest |
-| A final tick that nobody stepped | A killed node's record lacking at most 200 ms, and having no holes | The last event that it did write. With holes in a node's record the run is void, and this is not judged |
+| An intent ended late | No late tick nearby | Also on how late. It breaks P4 if the recorded waits of the worst gate thread and the worst replica of the body's shard cover all of that. Otherwise P6 |
+| An intent ended early | No tick sent 1.4 s late | P4 too if those waits, the gap between the player's packets and the 200 ms between reports add up to the 1.9 s of a lapse |
+| A body joined over 2 s after its player gave up | Nothing | P4 if such waits, with the control group's for the shard's, cover the rest |
+| A final tick that nobody stepped | A killed node's record lacking at most 200 ms, and having no holes | The last event that it did write, and the events on both sides of each hole. Only that node's lots go unjudged, and only then |
 | The archived log ends too soon | The archive catching up in 30 s | It is waited for while it advances |
 
 P4 fails a run that is not void, so the first three let no run pass that failed before. An intent that never ends is P6 on any computer, as the waits are counted only over its 2.3 s.
@@ -58,7 +58,22 @@ On a fleet the waits include the longest that a packet waited for its relay. One
 
 The waits are those of any gate, not only the player's. On a fleet with one starved machine a true breach is therefore listed under P4, with the same words.
 
-Still open: a queue beyond a bot's socket is in no record. And elections under 200 ms apart can still put a lapse off.
+### The first rules excused too much
+
+| First rule | Why it was wrong | Now |
+|---|---|---|
+| 300 ms of waits excused an early end | It took every player to have paused for 1.4 s, the longest gap that the record leaves out | The gap is a client's keepalive, 500 ms, and what bots were behind. So it takes 1.2 s |
+| Each election of any shard excused 200 ms | It needed no wait, and one election is just the bug above | Only the second and later of the body's shard, within 333 ms of the deadline, each within 200 ms of a wait of 21 ms or more in that shard |
+| Any replica's waits counted | Another shard never hears of the body | Its own, unless a stop may have changed the number of shards |
+| One hole left every lot unjudged for the whole run, and a kill every lot for a while | The record did not say where a hole was | The reader gives each hole's span |
+
+We did not take a flat 1.4 or 1.7 s for an early end: an idle player's keepalives leave only 1.2 s, and starved bots less. Nor did we drop elections altogether, as waits of 30 ms can bring several.
+
+Still open:
+
+- A queue beyond a bot's socket is in no record, nor is a gap of under 1.4 s that lost keepalives made. An early end that needs one is listed under P6.
+- Elections under 200 ms apart can still put a lapse off. If slow syncs alone bring them, that too is P6.
+- Tests of `quayside up` knock again for 60 s at a gate that does not answer, with no evidence that it is starved. They keep no record of waits, and a starved gate need not declare overload.
 
 ## A test that raced with its own client
 

@@ -8,6 +8,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Read, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::thread::{self, JoinHandle};
@@ -106,13 +107,28 @@ pub struct Reader {
     file: Option<File>,
     unfinished: Vec<u8>,
     next_number: u64,
-    /// How many events were dropped or damaged before a later one of the same process.
-    missing: u64,
+    last_at: Time,
+    holes: Vec<Hole>,
+}
+
+/// Events that were dropped or damaged before a later one of the same process.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Hole {
+    pub events: u64,
+    /// From the event before them to the one after, by the wall clock.
+    pub span: Range<Time>,
 }
 
 impl Reader {
     pub fn new(folder: &Path, part: Address) -> Reader {
-        Reader { path: path_of(folder, part), file: None, unfinished: Vec::new(), next_number: 0, missing: 0 }
+        Reader {
+            path: path_of(folder, part),
+            file: None,
+            unfinished: Vec::new(),
+            next_number: 0,
+            last_at: Time::default(),
+            holes: Vec::new(),
+        }
     }
 
     /// What has been added since the last call.
@@ -129,8 +145,9 @@ impl Reader {
         let frames = self.unfinished[..whole].split_mut(|&byte| byte == 0);
         let count = |(recorded, number): Frame| {
             // A lower number than the next is that of a new process.
-            self.missing += number.checked_sub(self.next_number).unwrap_or(number);
-            self.next_number = number.saturating_add(1);
+            let events = number.checked_sub(self.next_number).unwrap_or(number);
+            self.holes.extend((events > 0).then_some(Hole { events, span: self.last_at..recorded.at }));
+            (self.next_number, self.last_at) = (number.saturating_add(1), recorded.at);
             recorded
         };
         let recorded = frames.filter_map(|frame| postcard::from_bytes_cobs(frame).ok()).map(count).collect();
@@ -144,8 +161,8 @@ impl Reader {
 pub struct Records {
     /// Each in the order in which it was written.
     pub events: BTreeMap<Address, Vec<Recorded>>,
-    /// How many events are missing from the middle of a record, for those that lack any.
-    pub holes: BTreeMap<Address, u64>,
+    /// What is missing from the middle of a record, for those that lack anything.
+    pub holes: BTreeMap<Address, Vec<Hole>>,
 }
 
 impl Records {
@@ -157,7 +174,7 @@ impl Records {
             if let Some(part) = part.filter(|&part| path == path_of(folder, part)) {
                 let mut reader = Reader::new(folder, part);
                 records.events.insert(part, reader.read()?);
-                records.holes.extend((reader.missing > 0).then_some((part, reader.missing)));
+                records.holes.extend((!reader.holes.is_empty()).then_some((part, reader.holes)));
             }
         }
         Ok(records)
@@ -202,14 +219,22 @@ mod tests {
     #[test]
     fn a_frame_that_is_damaged_or_cut_out_of_the_middle_of_a_record_is_a_hole() {
         let (folder, part) = (tempfile::tempdir().unwrap(), Address::Sim(NodeId(3)));
-        let events = (0..5).map(|tick| Event::Sealed { tick: Tick(tick) });
-        Recorder::open(folder.path(), part).unwrap().record(Time(0), events);
+        let recorder = Recorder::open(folder.path(), part).unwrap();
+        for tick in 0..5 {
+            recorder.record(Time(0), std::iter::once(Event::Sealed { tick: Tick(tick) }));
+            thread::sleep(Duration::from_millis(1));
+        }
+        drop(recorder);
+        let times = read_all(folder.path()).unwrap().remove(&part).unwrap().into_iter().map(|it| it.at);
+        // The first frame is empty.
+        let times = Vec::from_iter(std::iter::once(Time::default()).chain(times));
         let whole = fs::read(path_of(folder.path(), part)).unwrap();
         for (nth, replacement) in [(1, &b""[..]), (3, b""), (3, b"\xff\xff\0")] {
             let mut frames = Vec::from_iter(whole.split_inclusive(|&byte| byte == 0));
             frames[nth] = replacement;
             fs::write(path_of(folder.path(), part), frames.concat()).unwrap();
-            assert_eq!(Records::read(folder.path()).unwrap().holes, [(part, 1)].into());
+            let hole = Hole { events: 1, span: times[nth - 1]..times[nth + 1] };
+            assert_eq!(Records::read(folder.path()).unwrap().holes, [(part, vec![hole])].into());
         }
     }
 }

@@ -6,6 +6,7 @@ use quayside_cluster::protocol::ids::SessionKey;
 use quayside_cluster::protocol::message::{JoinRequest, Places, SessionRequest, WaitRequest};
 use quayside_cluster::{Address, Message};
 use quayside_wire::{Area, PlayerId, Profile, SessionId, Ticket, Time};
+use quayside_world::Passes;
 use quayside_world::PlayerRole::{self, Fan, Performer};
 
 use super::ms;
@@ -78,13 +79,16 @@ fn one_who_is_called_and_reconnects_with_a_higher_priority_is_answered_and_goes_
 
 #[test]
 fn a_body_is_made_by_the_ticket_of_the_latest_hello_though_an_older_one_is_repeated() {
-    let old = waiter(2, 0, profile(Fan, "old"));
-    let mut rig = Rig::with_second_waiter(&old);
-    let joins = vec![JoinRequest { asked: rig.now - ms(100), ..old }];
-    rig.wait_behind_first(&waiter(2, 0, profile(Fan, "newer")), 1);
-    rig.witness.session_request(SessionRequest { joins, ..SessionRequest::default() });
-    rig.run_for(ms(100));
-    assert_eq!(rig.open_to_waiters(), [profile(Fan, "first"), profile(Fan, "newer")]);
+    let with_a_pass = Profile { passes: Passes::from_bits(1), ..profile(Fan, "old") };
+    // A performer does not wait, so that ticket is first seen after the newer one.
+    for repeated in [with_a_pass.clone(), profile(Performer, "old")] {
+        let mut rig = Rig::with_second_waiter(&waiter(2, 0, with_a_pass.clone()));
+        let joins = vec![JoinRequest { asked: rig.now - ms(100), ..waiter(2, 0, repeated) }];
+        rig.wait_behind_first(&waiter(2, 0, profile(Fan, "newer")), 1);
+        rig.witness.session_request(SessionRequest { joins, ..SessionRequest::default() });
+        rig.run_for(ms(100));
+        assert_eq!(rig.open_to_waiters(), [profile(Fan, "first"), profile(Fan, "newer")]);
+    }
 }
 
 #[test]

@@ -134,11 +134,15 @@ fn seated_players_whose_gate_leaves_move_to_the_machine_of_their_next_with_every
     let (players, inputs) = (&report["players"], &report["inputs"]);
     assert!(manifest.mishaps.is_empty() && manifest.strikes[0].victims.len() == 1, "{said}");
     assert!(SAFETY.iter().all(|&promise| report["violations"][promise] == 0), "{said}");
-    if report["verdict"] == "void" || players["joined"] != 60 {
+    let [joined, refused] = ["joined", "refused"].map(|count| players[count].as_u64().unwrap());
+    let is_void = report["verdict"] == "void";
+    assert!(is_void || joined + refused >= 60, "some were neither seated nor refused: {players}\n{said}");
+    if is_void || joined < 60 {
         return tell_skipped(
             "no answer was wrong, but the computer was too slow to seat the crowd and play it",
         );
     }
+    assert_eq!(joined, 60, "{said}");
     assert!(players["handed_over"].as_u64() >= Some(5) && inputs["unanswered"] == 0, "{players}\n{said}");
 }
 

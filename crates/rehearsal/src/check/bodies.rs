@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use quayside_cluster::Address;
+use quayside_cluster::protocol::address::Group;
 use quayside_cluster::timeouts::{LAPSE_AFTER, REPORT_HEARD_EVERY};
 use quayside_wire::{INPUT_WINDOW, PlayerId, TICK, Time};
 use quayside_world::{BodyId, Tick};
@@ -26,9 +27,8 @@ const INTENT_ENDS_WITHIN: Duration = Duration::from_secs(2);
 const IN_FLIGHT: Duration = INPUT_WINDOW.saturating_add(TICK);
 /// From a gate's hearing of a join, or a leave, to its tick.
 const DOOR_TAKES: Duration = Duration::from_secs(2);
-/// Word of a player who has no silence may be held up for this long, and still be in time to keep their intent.
-const REPORTS_MAY_WAIT: Duration =
-    LAPSE_AFTER.saturating_sub(Silence::LEAST).saturating_sub(REPORT_HEARD_EVERY);
+/// A client that has nothing to say sends a packet this often.
+const KEEPALIVE: Duration = Duration::from_millis(500);
 
 /// Follows the replay for intents that outlast their players, and for those that the venue ended.
 pub struct IntentWatch {
@@ -156,7 +156,7 @@ fn unasked(evidence: &Evidence, walk: &Walk, waits: &Waits, violations: &mut Vio
         let asked_within = |takes: &dyn Fn(Time) -> Duration| {
             abandoned.iter().position(|join| join.start < at + IN_FLIGHT && at < join.end + takes(join.end))
         };
-        let held_up = |from| DOOR_TAKES + waits.on_the_way_to_the_log(&(from..at));
+        let held_up = |from| DOOR_TAKES + waits.on_the_way_to_the_log(&[Group::Control], &(from..at));
         match asked_within(&|_| DOOR_TAKES).or_else(|| asked_within(&held_up)) {
             Some(nth) => violations.note(4, (at >= abandoned.remove(nth).end + DOOR_TAKES).into(), || {
                 format!("body {body} joined in tick {joined}, over 2 s after its player had given up")
@@ -248,6 +248,19 @@ pub fn mistimed_intents(evidence: &Evidence, walk: &Walk, troubles: &Troubles) -
     outlasted.chain(ended.iter().map(|&(at, _)| at)).collect()
 }
 
+/// The one that ends this body's intents. If a stop may have changed their number, it can be any.
+fn shards_of(evidence: &Evidence, body: BodyId) -> Vec<Group> {
+    let group = |part: &Address| match *part {
+        Address::Log(group @ Group::Shard(_), _) => Some(group),
+        _ => None,
+    };
+    if evidence.manifest.stops.is_empty() {
+        vec![Group::Shard(evidence.layout.shard_of(body))]
+    } else {
+        evidence.events.keys().filter_map(group).collect()
+    }
+}
+
 /// Where the venue was slow or recovering, that is a missed deadline and no wrong answer. A guard counts those. If no tick
 /// shows it, but the parts have recorded waits that account for the whole error, it breaks P4 in place of P6.
 fn intents(
@@ -260,8 +273,11 @@ fn intents(
     let slow = Spans::from_iter(troubles.slow_spells());
     let recovering = waived(evidence, troubles, Subject::AcceptingInputs);
     for &(Range { start: at, end }, body) in &walk.intents.outlasted {
-        // The tick of its deadline is open until then.
-        let held_up = waits.on_the_way_to_the_log(&(at - INTENT_ENDS_WITHIN..at + IN_FLIGHT));
+        let shards = shards_of(evidence, body);
+        // The tick of its deadline is open until then. Each new leader waits for a report, and a lapse has time to spare for one.
+        let elections = waits.elections_after_waits(&shards, &(at - IN_FLIGHT..at + IN_FLIGHT));
+        let held_up = waits.on_the_way_to_the_log(&shards, &(at - INTENT_ENDS_WITHIN..at + IN_FLIGHT))
+            + REPORT_HEARD_EVERY * elections.saturating_sub(1);
         let promise = if end.since(at) <= held_up { 4 } else { 6 };
         violations.note(promise, (!recovering.touch(&before(at)) && !slow.touch(&before(at))).into(), || {
             format!(
@@ -277,9 +293,13 @@ fn intents(
     let stalls = long_sendings(evidence, walk).map(|(span, _)| span);
     let stalls = Spans::from_iter(stalls.chain(super::fed::stalls(evidence)));
     for (at, body) in ended_while_heard(evidence, walk, troubles) {
+        let span = at - Silence::LEAST..at + IN_FLIGHT;
+        let held_up = waits.on_the_way_to_the_log(&shards_of(evidence, body), &span);
+        // A longer gap between two packets would be in the record, as a silence.
+        let gap = (KEEPALIVE + waits.of_bots(&span)).min(Silence::LEAST);
+        let seemed_silent = gap + REPORT_HEARD_EVERY + held_up >= LAPSE_AFTER;
         // Nothing else tells of a gate that stood still after the script, or of a feeder that did. That is lateness, and no wrong answer.
-        let held_up = waits.on_the_way_to_the_log(&(at - Silence::LEAST..at + IN_FLIGHT));
-        let promise = if stalls.touch(&before(at)) || held_up > REPORTS_MAY_WAIT { 4 } else { 6 };
+        let promise = if stalls.touch(&before(at)) || seemed_silent { 4 } else { 6 };
         violations.note(
             promise,
             (!slow.touch(&before(at)) && !gate_troubles.touch(&before(at))).into(),

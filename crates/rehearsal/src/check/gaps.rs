@@ -31,6 +31,7 @@ pub fn in_the_evidence(evidence: &Evidence, walk: &Walk) -> Vec<String> {
         gaps.extend(records_cut_short(evidence));
     }
     let holes = evidence.holes.iter().take(MOST_NAMED);
+    let holes = holes.map(|(part, holes)| (part, holes.iter().map(|hole| hole.events).sum::<u64>()));
     gaps.extend(
         holes.map(|(part, events)| format!("events/ lacks {events} from the middle of the record of {part}")),
     );

@@ -46,7 +46,7 @@ use quayside_cluster::protocol::address::MachineId;
 use quayside_cluster::{Address, Event, Layout};
 use quayside_server::archive::History;
 use quayside_server::misuse;
-use quayside_server::recorder::{Recorded, Records};
+use quayside_server::recorder::{Hole, Recorded, Records};
 use quayside_wire::Time;
 
 use crate::manifest::{Manifest, RunFolder};
@@ -74,7 +74,7 @@ struct Evidence {
     feeders: fed::Feeders,
     events: BTreeMap<Address, Vec<Recorded>>,
     /// How many events are missing from the middle of each part's record, if any are.
-    holes: BTreeMap<Address, u64>,
+    holes: BTreeMap<Address, Vec<Hole>>,
     history: History,
     /// What was done to the events' times, if anything.
     alignment: Option<String>,

@@ -4,8 +4,10 @@
 //! member hashes that the log states and with what the lanes say they stepped.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use quayside_cluster::Event;
+use quayside_cluster::protocol::address::NodeId;
 use quayside_cluster::protocol::assignment::Assignment;
 use quayside_cluster::protocol::finality::FullCheckpoint;
 use quayside_cluster::protocol::ids::{LotId, PlanId};
@@ -27,7 +29,8 @@ pub struct OwnedBody {
 pub struct Ownership {
     owned_bodies: FxHashMap<BodyId, OwnedBody>,
     member_hashes: BTreeMap<LotId, MemberHash>,
-    assignment: Assignment,
+    /// Each from its tick.
+    assignments: BTreeMap<Tick, Assignment>,
     /// For each tick from 1: its plan, and the size of each lot that has anyone.
     plans: Vec<(PlanId, Vec<(LotId, u32)>)>,
     /// When each body joined, and left.
@@ -48,6 +51,13 @@ impl Ownership {
     /// The lots that have anyone in them when a tick is over.
     pub fn peopled(&self, tick: Tick) -> impl Iterator<Item = LotId> {
         self.plan(tick).into_iter().flat_map(|(_, lots)| lots).map(|&(lot, _)| lot)
+    }
+
+    /// Whether the node was the lot's owner or understudy in any of these ticks.
+    pub fn had(&self, node: NodeId, lot: LotId, ticks: RangeInclusive<Tick>) -> bool {
+        let earlier = self.assignments.range(..ticks.start()).next_back();
+        let mut assignments = earlier.into_iter().chain(self.assignments.range(ticks));
+        assignments.any(|(_, assignment)| assignment.of(lot).is_some_and(|it| it.has(node)))
     }
 
     /// The most bodies in any tick, apart from performers who came in by the stage door of a full house.
@@ -78,10 +88,11 @@ impl Ownership {
             ));
         }
         if let Some(assignment) = &tick_events.assignment {
-            self.assignment = assignment.clone();
+            self.assignments.insert(tick, assignment.clone());
         }
+        let assignment = self.assignments.values().next_back();
         let owners = BTreeSet::from_iter(
-            self.member_hashes.keys().map(|&lot| self.assignment.of(lot).map(|assigned| assigned.owner)),
+            self.member_hashes.keys().map(|&lot| assignment?.of(lot).map(|assigned| assigned.owner)),
         );
         if owners.contains(&None) {
             self.breach(format!("in tick {tick}, a lot has bodies and no owner"));
@@ -149,8 +160,8 @@ impl Ownership {
         self.plans.get(tick.0.checked_sub(1)? as usize)
     }
 
-    /// `witnessed` are the final ticks whose lanes lived to write down that they stepped them.
-    pub fn verdict(&self, evidence: &Evidence, witnessed: impl Iterator<Item = Tick>) -> Violations {
+    /// `witnessed` are the lots of final ticks whose lanes lived to write down that they stepped them.
+    pub fn verdict(&self, evidence: &Evidence, witnessed: impl Iterator<Item = (Tick, LotId)>) -> Violations {
         let (mut violations, mut stepped) = (self.violations.clone(), FxHashSet::default());
         for (node, _, event) in evidence.all_events() {
             let &Event::Stepped { tick, lot, plan, bodies, .. } = event else { continue };
@@ -161,10 +172,8 @@ impl Ownership {
             });
             stepped.insert((tick, lot));
         }
-        for tick in witnessed {
-            for lot in self.peopled(tick).filter(|&lot| !stepped.contains(&(tick, lot))) {
-                violations.note(6, 1, || format!("tick {tick} became final, but nobody stepped {lot:?}"));
-            }
+        for (tick, lot) in witnessed.filter(|step| !stepped.contains(step)) {
+            violations.note(6, 1, || format!("tick {tick} became final, but nobody stepped {lot:?}"));
         }
         violations
     }

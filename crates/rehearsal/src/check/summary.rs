@@ -2,16 +2,17 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
+use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::{Address, Event};
 use quayside_server::recorder::Recorded;
-use quayside_wire::Time;
+use quayside_wire::{INPUT_WINDOW, Time};
 
 use super::faults::{self, Troubles};
 use super::finality::{self, Passage};
 use super::waits::Waits;
-use super::waivers::Spans;
 use super::walk::{self, Walk};
 use super::{
     Evidence, bans, bodies, cost, doors, exercised, guards, millis, overlap, overload, players, queue,
@@ -114,10 +115,25 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
 /// The promises that no fault excuses.
 fn safety(evidence: &Evidence, walk: &Walk, passages: &[Passage], troubles: &Troubles) -> Violations {
     let unwritten = unwritten(evidence);
-    let is_witnessed =
-        |passage: &&Passage| passage.is_final() && !unwritten.touch(&(passage.due..passage.ends));
+    let is_witnessed = |&(passage, lot): &(&Passage, LotId)| {
+        let span = passage.due..passage.ends;
+        !unwritten.iter().filter(|(_, lost)| overlap(lost, &span)).any(|(part, _)| match *part {
+            // A node that is given a lot also steps its earlier ticks, if they are not final yet.
+            Some(Address::Sim(node)) => {
+                let meanwhile = passages.iter().filter(|it| it.due < span.end + INPUT_WINDOW);
+                let last = meanwhile.map(|it| it.tick).fold(passage.tick, Ord::max);
+                walk.ownership.had(node, lot, passage.tick..=last)
+            }
+            // As a verifier it steps every lot.
+            Some(Address::Archive(_)) | None => true,
+            Some(_) => false,
+        })
+    };
+    let finals = passages.iter().filter(|passage| passage.is_final());
+    let steps = finals.flat_map(|it| walk.ownership.peopled(it.tick).map(move |lot| (it, lot)));
     let mut violations = finality::digest_verdict(evidence, walk, passages);
-    violations.join(walk.ownership.verdict(evidence, passages.iter().filter(is_witnessed).map(|it| it.tick)));
+    violations
+        .join(walk.ownership.verdict(evidence, steps.filter(is_witnessed).map(|(it, lot)| (it.tick, lot))));
     // Without the bots' record, every input in the log would look like an intruder's.
     if !evidence.record.parts.is_empty() {
         violations.join(walk.inputs.verdict(walk.last_tick()));
@@ -131,8 +147,8 @@ fn safety(evidence: &Evidence, walk: &Walk, passages: &[Passage], troubles: &Tro
     violations
 }
 
-/// When a sim node may have stepped a tick, and its record not show it.
-fn unwritten(evidence: &Evidence) -> Spans {
+/// When a part's record may not show what it did. A stop of the whole venue names no part.
+fn unwritten(evidence: &Evidence) -> Vec<(Option<Address>, Range<Time>)> {
     let Manifest { stops, deaths, .. } = &evidence.manifest;
     let kills = faults::struck(evidence).filter(|(strike, _)| strike.fault.harm.ends_the_process());
     let kills =
@@ -144,10 +160,11 @@ fn unwritten(evidence: &Evidence) -> Spans {
         // On a slow disk it takes more of them, and its record shows how many.
         let events = part.filter(is_a_node).and_then(|node| evidence.events.get(&node)).into_iter().flatten();
         let written = events.map(|it| it.at).filter(|&at| at < end).max();
-        written.unwrap_or(end).min(end - UNWRITTEN)..end + Duration::from_micros(1)
+        (part, written.unwrap_or(end).min(end - UNWRITTEN)..end + Duration::from_micros(1))
     });
-    // Such a run is void, and its record does not say where the events are missing.
-    let holes = evidence.holes.keys().any(is_a_node).then_some(Time::default()..Time::NEVER);
+    let holes = evidence.holes.iter().filter(|(part, _)| is_a_node(part)).flat_map(|(&node, holes)| {
+        holes.iter().map(move |hole| (Some(node), hole.span.start..hole.span.end + Duration::from_micros(1)))
+    });
     before_an_end.chain(holes).collect()
 }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use quayside_cluster::protocol::address::Group;
-use quayside_cluster::timeouts::REPORT_HEARD_EVERY;
+use quayside_cluster::timeouts::{LEASE, QUORUM_PATIENCE};
 use quayside_cluster::{Address, Event};
 use quayside_wire::{INPUT_WINDOW, TICK, Time};
 
@@ -27,8 +27,8 @@ pub struct Waits<'a> {
     threads: BTreeMap<(Address, &'a str), Vec<Range<Time>>>,
     /// The sim nodes that stepped anything. No tick waits for a spare.
     steppers: BTreeSet<Address>,
-    /// When a replica of a shard took the lead.
-    elections: Vec<Time>,
+    /// When a replica took the lead of its group.
+    elections: Vec<(Group, Time)>,
 }
 
 impl<'a> Waits<'a> {
@@ -41,7 +41,7 @@ impl<'a> Waits<'a> {
                     waits.threads.entry((part, thread)).or_default().push(at - *ago - *lost..at - *ago)
                 }
                 Event::Stepped { .. } => _ = waits.steppers.insert(part),
-                Event::Leads(true) if is_of_a_shard(part) => waits.elections.push(at),
+                Event::Leads(true) => waits.elections.extend(group_of(part).map(|group| (group, at))),
                 _ => {}
             }
         }
@@ -84,21 +84,37 @@ impl<'a> Waits<'a> {
         side(self.worst(&spans, |part| self.has_work(part)), bots_wait_ms(&bots))
     }
 
-    /// For how long in `span`, by the records, what a player had said or left unsaid can have been kept from the log: the longest
-    /// that a bot's packet waited for its relay, what the worst thread of a gate lost, and the worst of a replica, and the report that
-    /// each new leader of a shard waits for.
-    pub fn on_the_way_to_the_log(&self, span: &Range<Time>) -> Duration {
-        let lost = |counts: fn(Address) -> bool| {
+    /// For how long in `span`, by the records, what a player had said or left unsaid can have been kept from their `groups`: the
+    /// longest that a bot's packet waited for its relay, what the worst thread of a gate lost, and the worst of those replicas.
+    pub fn on_the_way_to_the_log(&self, groups: &[Group], span: &Range<Time>) -> Duration {
+        let lost = |counts: &dyn Fn(Address) -> bool| {
             let worst =
                 self.losses(std::slice::from_ref(span), counts).map(|it| it.share).fold(0.0, f64::max);
             span.end.since(span.start).mul_f64(worst)
         };
-        let elections = self.elections.iter().filter(|at| span.contains(at)).count() as u32;
         let relayed = self.evidence.record.total(|from, to| overlap(&(from..to), span)).relay_delay_ms;
         Duration::from_secs_f64(relayed.max().unwrap_or(0.0) / 1000.0)
-            + lost(|part| matches!(part, Address::Gate(_)))
-            + lost(|part| matches!(part, Address::Log(..)))
-            + REPORT_HEARD_EVERY * elections
+            + lost(&|part| matches!(part, Address::Gate(_)))
+            + lost(&|part| group_of(part).is_some_and(|group| groups.contains(&group)))
+    }
+
+    /// The most elections that one of `groups` had in `span`, each just after a replica of its own was held up for a whole lease.
+    pub fn elections_after_waits(&self, groups: &[Group], span: &Range<Time>) -> u32 {
+        let follows_a_wait = |group, at: Time| {
+            self.losses(&[at - QUORUM_PATIENCE..at], |part| group_of(part) == Some(group))
+                .any(|it| it.longest_ms >= LEASE.as_secs_f64() * 1000.0)
+        };
+        let count = |&group: &Group| {
+            let elections = self.elections.iter().filter(|(its, at)| *its == group && span.contains(at));
+            elections.filter(|(_, at)| follows_a_wait(group, *at)).count() as u32
+        };
+        groups.iter().map(count).max().unwrap_or(0)
+    }
+
+    /// The longest that a bot was late for its turn in `span`.
+    pub fn of_bots(&self, span: &Range<Time>) -> Duration {
+        let behind = self.evidence.record.total(|from, to| overlap(&(from..to), span)).behind_script_ms;
+        Duration::from_secs_f64(behind.max().unwrap_or(0.0) / 1000.0)
     }
 
     fn has_work(&self, part: Address) -> bool {
@@ -141,8 +157,8 @@ impl<'a> Waits<'a> {
     }
 }
 
-fn is_of_a_shard(part: Address) -> bool {
-    matches!(part, Address::Log(Group::Shard(_), _))
+fn group_of(part: Address) -> Option<Group> {
+    if let Address::Log(group, _) = part { Some(group) } else { None }
 }
 
 /// To read a packet, or to take a turn.

@@ -1,13 +1,19 @@
 //! P6, from the players' side.
 
-use quayside_cluster::Event;
+use quayside_cluster::protocol::address::{Group, ReplicaId, ShardId};
+use quayside_cluster::{Address, Event};
+use quayside_server::recorder::Hole;
 use quayside_wire::Time;
 use quayside_world::{BodyId, Input, InputNumber, Intent, Tick};
 
 use super::AT;
 use super::show::{GATES, SIMS, Show, replica, time};
 use super::waits::keep_waiting;
-use crate::record::{Conversation, Silence};
+use crate::record::{Conversation, Samples, Silence};
+use crate::report::Verdict;
+use crate::scenario::Harm;
+
+const OF_ANOTHER_SHARD: Address = Address::Log(Group::Shard(ShardId(1)), ReplicaId(0));
 
 fn silence(from: Time, until_s: f64, by_own_line: bool) -> Vec<Silence> {
     vec![Silence { from, until: time(until_s), doubt: Default::default(), by_own_line }]
@@ -88,19 +94,47 @@ fn an_intent_that_ends_late_is_lateness_only_by_as_much_as_gates_and_replicas_we
         keep_waiting(show, replica(0), 4.0, 4.25);
     };
     assert_eq!([5.3, 5.6, 9.5].map(|stops_at_s| outlasts(stops_at_s, stalls)), [[1, 0], [0, 1], [0, 1]]);
-    let election = |show: &mut Show| show.note(replica(0), 4.9, Event::Leads(true));
-    assert_eq!([5.1, 5.3].map(|stops_at_s| outlasts(stops_at_s, election)), [[1, 0], [0, 1]]);
-    for (part, from_s) in [(SIMS[0], 4.0), (GATES[0], 2.0)] {
+    for (part, from_s) in [(SIMS[0], 4.0), (GATES[0], 2.0), (OF_ANOTHER_SHARD, 4.0)] {
         assert_eq!(outlasts(5.3, |show| keep_waiting(show, part, from_s, from_s + 0.9)), [0, 1], "{part}");
+    }
+}
+
+#[test]
+fn elections_make_a_late_intent_lateness_only_if_waits_brought_several_to_its_own_shard_just_then() {
+    let cases = [
+        (replica(0), &[4.9, 5.05][..], 0.03, [1, 0]),
+        (replica(0), &[4.9, 5.05], 0.001, [0, 1]),
+        (replica(0), &[4.9], 0.03, [0, 1]),
+        (replica(0), &[3.9, 4.05], 0.03, [0, 1]),
+        (OF_ANOTHER_SHARD, &[4.9, 5.05], 0.03, [0, 1]),
+    ];
+    for (part, times, waited_s, breaches) in cases {
+        let elections = |show: &mut Show| {
+            for &at_s in times {
+                keep_waiting(show, part, at_s - 0.01 - waited_s, at_s - 0.01);
+                show.note(part, at_s, Event::Leads(true));
+            }
+        };
+        assert_eq!(outlasts(5.15, elections), breaches, "{part} at {times:?}, after {waited_s} s");
     }
 }
 
 #[test]
 fn an_intent_that_ends_early_is_lateness_only_if_reports_of_its_player_can_have_been_held_up() {
     let lapse = Input { body: BodyId(7), number: InputNumber(0), intent: Intent::default() };
-    for (held_up_s, breaches) in [(0.25, [0, 1]), (0.35, [1, 0])] {
+    let cases = [
+        (GATES[0], 0.35, 0.0, [0, 1]),
+        (GATES[0], 1.15, 0.0, [0, 1]),
+        (GATES[0], 1.25, 0.0, [1, 0]),
+        (replica(0), 1.25, 0.0, [1, 0]),
+        (OF_ANOTHER_SHARD, 1.25, 0.0, [0, 1]),
+        (GATES[0], 0.75, 500.0, [1, 0]),
+        (GATES[0], 0.25, 5000.0, [0, 1]),
+    ];
+    for (part, held_up_s, bots_behind_ms, breaches) in cases {
         let mut show = Show::with_log(|log| log[AT + 1].inputs.push(lapse));
-        keep_waiting(&mut show, GATES[0], 4.5, 4.5 + held_up_s);
+        keep_waiting(&mut show, part, 5.2 - held_up_s, 5.2);
+        show.figures_at(4.5).behind_script_ms = Samples::from_iter([bots_behind_ms]);
         let violations = show.check().violations;
         assert_eq!([violations.count(4), violations.count(6)], breaches);
     }
@@ -109,9 +143,9 @@ fn an_intent_that_ends_early_is_lateness_only_if_reports_of_its_player_can_have_
 #[test]
 fn an_intent_that_ends_while_bots_packets_wait_for_their_relay_is_no_wrong_answer() {
     let lapse = Input { body: BodyId(7), number: InputNumber(0), intent: Intent::default() };
-    for (at_s, late_ms, breaches) in [(4.5, 250.0, [0, 1]), (4.5, 350.0, [1, 0]), (2.5, 350.0, [0, 1])] {
+    for (at_s, late_ms, breaches) in [(4.5, 1100.0, [0, 1]), (4.5, 1300.0, [1, 0]), (2.5, 1300.0, [0, 1])] {
         let mut show = Show::with_log(|log| log[AT + 1].inputs.push(lapse));
-        show.figures_at(at_s).relay_delay_ms = crate::record::Samples::from_iter([late_ms]);
+        show.figures_at(at_s).relay_delay_ms = Samples::from_iter([late_ms]);
         let violations = show.check().violations;
         assert_eq!([violations.count(4), violations.count(6)], breaches);
     }
@@ -130,16 +164,24 @@ fn a_body_that_comes_long_after_its_player_gave_up_is_lateness_only_if_the_join_
 
 #[test]
 fn a_step_that_a_nodes_record_has_lost_is_not_taken_for_one_that_was_never_made() {
-    let mut show = Show::flawless();
-    show.events(SIMS[1]).remove(AT);
-    show.evidence.holes.insert(SIMS[1], 1);
-    assert_eq!(show.check().verdict, crate::report::Verdict::Void);
-
-    for (killed, breaches) in [(SIMS[1], false), (SIMS[0], true)] {
+    for (node, from_s, verdict) in
+        [(SIMS[1], 4.9, Verdict::Void), (SIMS[0], 4.9, Verdict::Fail), (SIMS[1], 8.0, Verdict::Fail)]
+    {
         let mut show = Show::flawless();
-        show.events(SIMS[1]).retain(|it| !(time(4.0)..time(5.0)).contains(&it.at));
-        show.strike(crate::scenario::Harm::Kill, &[killed], 5.0, 5.1);
-        assert_eq!(show.check().violations.count(6) > 0, breaches, "{killed}");
+        show.events(SIMS[1]).remove(AT);
+        show.evidence.holes.insert(node, vec![Hole { events: 1, span: time(from_s)..time(from_s + 0.5) }]);
+        assert_eq!(show.check().verdict, verdict, "{node} from {from_s} s");
+    }
+
+    for (lacking, killed, breaches) in
+        [(&SIMS[1..], SIMS[1], false), (&SIMS[1..], SIMS[0], true), (&SIMS[..], SIMS[1], true)]
+    {
+        let mut show = Show::flawless();
+        for &node in lacking {
+            show.events(node).retain(|it| !(time(4.0)..time(5.0)).contains(&it.at));
+        }
+        show.strike(Harm::Kill, &[killed], 5.0, 5.1);
+        assert_eq!(show.check().violations.count(6) > 0, breaches, "{lacking:?}, {killed}");
     }
 }
 

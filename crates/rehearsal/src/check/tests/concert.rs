@@ -65,6 +65,18 @@ fn a_flawless_concert_passes() {
 }
 
 #[test]
+fn one_fan_over_the_capacity_is_caught_though_a_performer_may_be_over_it() {
+    for (performers, capacity, breaches) in [(0, 40, 0), (0, 39, 1), (1, 39, 0), (1, 38, 1)] {
+        let mut show = Show::with_log(|log| {
+            let joins = &mut Arc::make_mut(&mut log[3].tick_events).joins;
+            joins.iter_mut().rev().take(performers).for_each(|join| join.role = PlayerRole::Performer);
+        });
+        show.evidence.scenario.capacity = Some(capacity);
+        assert_eq!(show.check().violations.count(9), breaches, "{performers} of 40, for {capacity}");
+    }
+}
+
+#[test]
 fn a_performer_who_is_shown_too_seldom_or_for_a_second_to_nobody_is_caught() {
     let second = |seen: Option<Seen>| {
         misses(|show| {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::{DirectorId, MachineId};
+use quayside_server::recorder::Hole;
 
 use super::show::{DIRECTOR, Show, time};
 use crate::manifest::Stop;
@@ -75,7 +76,7 @@ fn a_run_is_void_if_a_change_that_was_due_was_never_made_or_was_given_up() {
 #[test]
 fn a_run_is_void_if_events_are_missing_from_the_middle_of_a_record() {
     let mut show = Show::flawless();
-    show.evidence.holes.insert(DIRECTOR, 1);
+    show.evidence.holes.insert(DIRECTOR, vec![Hole { events: 1, span: time(5.0)..time(5.1) }]);
     let report = show.check();
     assert!(report.verdict == Verdict::Void && report.reasons[0].contains("director-0"), "{report}");
 }

@@ -271,3 +271,8 @@ Bots now move with their player, and parts can have real-time priority. Does a f
 
 Work did go where there was time, until there was none: the sound gates' machines used five of their six cores. Bots took half as much again as before, partly as each now has a connection of its own to its partner, where 250 shared one.
 The first run also has two breaches of P6, 12 s after the script's end, at bots that were half a minute behind.
+
+## The sixteenth question
+
+Shedding now stops when it no longer helps, fewer inputs are copied, previews wait less, and bots catch up after a stall. Does a full house pass, on machines with room to take a bad third's work?
+So gates' machines have eight cores, and sim nodes' six. Gates have real-time priority in the first and third run, and in the third have two threads, whose frames should cost less.

@@ -276,3 +276,18 @@ The first run also has two breaches of P6, 12 s after the script's end, at bots 
 
 Shedding now stops when it no longer helps, fewer inputs are copied, previews wait less, and bots catch up after a stall. Does a full house pass, on machines with room to take a bad third's work?
 So gates' machines have eight cores, and sim nodes' six. Gates have real-time priority in the first and third run, and in the third have two threads, whose frames should cost less.
+
+**No, but it no longer collapses on a bad set.** 996cc47c, without link-time optimisation, on 72 machines, in this order. All three are void.
+
+| | [Real time](../benchmarks/runs/shared-machines/p1-peak-real-time-996cc47c.json) | [Without](../benchmarks/runs/shared-machines/p2-peak-996cc47c.json) | [Real time, two threads](../benchmarks/runs/shared-machines/p3-peak-two-threads-996cc47c.json) |
+|---|---|---|---|
+| Gates' machines that lost over a quarter of their time | 13 | 10 | 18 |
+| Late ticks; joins refused | 114; 0 | 13; 0 | 396; 0 |
+| Median finality | 338 | 340 | 369 |
+| Guards missed | 8 | 6 | 20 |
+| Acknowledgement; an input shows, p99 | 79; 128 | 69; 117 | 172; 167 |
+| Players sent on | 6,593 | 4,459 | 22,244 |
+| Players for a server core | 680 | 660 | 580 |
+
+- **Real-time priority showed no gain here.** Frontends waited less for a core, 0.02 against 0.09, but 71 of the first run's late ticks were at one gate whose machine lost 81%, before it was emptied. The hosts grew worse for the third run, so it does not judge two threads.
+- **The second run is void for its relays alone.** Its bots were never over 0.31 s behind, but some relayed packets left 5.3 s late, and under one in a thousand over 90 ms.

@@ -39,6 +39,30 @@ It is the command's own code, on a thread of each archive. Three things needed c
 
 The mark is an eighth of the room that history could have, and not of the disk. So the alerts at a tenth stay quiet on a disk of its own, and a disk that others have mostly filled still keeps some.
 
+An independent test found two more.
+
+- **`keep_for = "0d"` deleted all history,** though 0 often means "no limit". The cluster's file is now refused. `prune --older-than 0s` is a deliberate act, and stays.
+- **A new cluster warned that its first segment was missing,** as it pruned a store that had none yet. A store with no segment is now left alone. To ask whether the log's head is at tick 0 would have missed the empty copy of an older world.
+
+## A short copy with a hole
+
+The same test killed one of three machines with small disks for a minute. It came back short, so it took only new segments, and left a hole. A cut's opening is added up from every segment before it, so no prune could pass that hole, and the disk filled.
+That copy had ticks 10,860 to 12,120 and 12,960 to 15,360, while the others had cut at 14,700.
+
+| Option | |
+|---|---|
+| Fill the hole | The others may have pruned it |
+| Cut at a checkpoint beyond the hole | The whole cure, and **not built**. A checkpoint's register has the bans, stewards and keys, but a cut also records the lots' assignment, and the hole may hide a generation's opening. A wrong opening would replace the last sound history |
+| **Take another copy's cut** | Its opening was made from a whole history, so nothing is guessed. It needs a copy that has cut beyond the hole |
+
+A short copy fetches the cut and what follows it only if more files will then go than come, and only with `"prune"`. With `"wait"` nothing would delete them, so they would only take the log's room.
+Files are counted, not bytes, as offers have no sizes. They come before the old ones go, so for a moment they take from the floor.
+
+**A wrong guess:** that fetching the cut was enough. The pruner asks for just the room that it wants. If that ended between the hole and the cut, it deleted nothing, and reported no trouble. It now goes on to the cut.
+
+The fetch is tested in virtual time, and the prune on a tmpfs. The two have not been played together on real processes.
+`a_copy_with_a_hole_is_pruned_beyond_it_with_no_other_copys_cut` is expected to fail.
+
 ## Measured
 
 Three machines on loopback, each with a tmpfs of 64 MB, whose floor is 16. 150 bots played, on a very busy computer. One run each.

@@ -54,6 +54,7 @@ There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each
 | The last ticks before a switch are never sent | `-p quayside` | `the_last_final_ticks_can_be_asked_for_after_a_switch` |
 | A switch's vote can split | `server` | `two_voters_decide_without_a_dead_third_though_one_has_given_up_by_itself` |
 | A ticket's seats, and a stolen gate key | `log` | `one_ticket_is_given_no_more_than_six_seats_before_the_roll`. **None** for the key |
+| A short copy with a hole cannot prune past it | `server` | `a_copy_with_a_hole_is_pruned_beyond_it_with_no_other_copys_cut` |
 | Pruned history stays in `doubles/` | `server` | `a_double_whose_archive_is_killed_before_it_has_looked_for_a_cut_keeps_nothing_that_a_prune_has_deleted` |
 
 Some aims and limits have such a test too:

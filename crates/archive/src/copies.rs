@@ -4,6 +4,7 @@
 //! a new segment, fills an empty disk and replaces a file that has rotted.
 //!
 //! A copy whose disk is short of room takes only what the log cannot be rid of without it, as a replica may be on that disk.
+//! It also takes what it needs in order to be pruned.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -57,6 +58,8 @@ pub struct Tended {
     pub trouble: Option<String>,
     /// Its disk is down to the room that history leaves to the live log.
     pub is_short: bool,
+    /// Its archive deletes the oldest history when room is short.
+    pub prunes_for_room: bool,
     pub hole: Option<String>,
     /// What an operator must know of its branches.
     pub fork: Option<String>,
@@ -310,13 +313,25 @@ impl Copies {
         Time::NEVER
     }
 
+    /// A copy can be pruned past a hole only at another's cut. That is worth fetching, with all that follows it, if more files
+    /// will then go than have come.
+    fn gains_room_by_a_cut(&self, archived: Tick) -> bool {
+        let cut = self.lacking.cut;
+        self.own.as_ref().is_some_and(|own| {
+            own.prunes_for_room
+                && own.catalogue.cut < cut
+                && self.lacking.count_through(archived) < own.catalogue.count_through(cut)
+        })
+    }
+
     /// Takes turns among the archives that have something to give.
     fn fetch(&mut self, now: Time, archived: Tick, out: &mut Outbox<Job>) -> Time {
         let is_storing =
             !self.received.0.is_empty() || matches!(self.worker, Worker::Tending { stores: true, .. });
-        let after = self.is_short().then_some(archived);
+        let gains_room = self.gains_room_by_a_cut(archived);
+        let after = (self.is_short() && !gains_room).then_some(archived);
         let wants_any = self.lacking.newest(1).iter().any(|file| Some(file.tick) > after);
-        if is_storing || !wants_any || self.stands_aside() {
+        if is_storing || !wants_any || (self.stands_aside() && !gains_room) {
             return Time::NEVER;
         }
         // A cut cannot be undone, and an archive that has yet to be heard may have what came before it.

@@ -32,6 +32,7 @@ struct Machine {
     disk: BTreeMap<Tick, FullCheckpoint>,
     full: bool,
     is_short: bool,
+    prunes_for_room: bool,
     upload: Option<Arc<Upload>>,
     /// How much of it has yet to cross the link, in milliseconds of the show.
     unsent: f64,
@@ -287,6 +288,7 @@ impl Rig {
                 let unbroken = Some(Unbroken { after: missing.map_or(Tick::OPENING, |it| it.tick), through });
                 Done::Tending(Some(Tended {
                     is_short: machine.is_short,
+                    prunes_for_room: machine.prunes_for_room,
                     fork: None,
                     catalogue: copy.clone().into(),
                     trouble,
@@ -692,6 +694,35 @@ fn a_copy_that_is_short_of_room_takes_what_the_log_waits_for_and_nothing_older()
         rig.assert_history_is_whole_and_fresh();
         assert!(segments(Tick(1).through(rig.cluster_state.archived)).all(|it| rig.holders(it) >= 2));
         assert_eq!(rig.holders(missed), 2);
+    }
+}
+
+#[test]
+fn a_short_copy_with_a_hole_takes_anothers_cut_only_if_it_will_prune_and_more_goes_than_comes() {
+    for (prunes, cut, takes) in
+        [(true, Tick(3000), true), (false, Tick(3000), false), (true, Tick(1800), false)]
+    {
+        for all_are_short in [false, true] {
+            let mut rig = Rig::with_a_copy_on_each_machine();
+            rig.run(50_000);
+            rig.machines[0].archive = None;
+            rig.run(70_000);
+            let opening = FileId { tick: cut, kind: FileKind::Opening };
+            for machine in &mut rig.machines[1..] {
+                let copy = machine.copy.as_mut().unwrap();
+                segments(Tick(1).through(cut)).for_each(|it| copy.remove(it));
+                copy.extend([opening]);
+                (copy.cut, machine.is_short) = (cut, all_are_short);
+            }
+            rig.run(4_000);
+            (rig.machines[0].is_short, rig.machines[0].prunes_for_room) = (true, prunes);
+            rig.start(0);
+            rig.run(20_000);
+            rig.assert_history_is_whole_and_fresh();
+            let holders = if takes { 3 } else { 2 };
+            assert_eq!(rig.holders(opening), holders, "{prunes}, {cut}, {all_are_short}");
+            assert!(segments(cut.next().through(Tick(3540))).all(|it| rig.holders(it) == holders));
+        }
     }
 }
 

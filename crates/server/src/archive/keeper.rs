@@ -134,7 +134,8 @@ impl StoreKeeper {
             self.doubler.write_some(&history);
         }
         self.reached = Some(whole);
-        Ok(Tended { fork: self.uploader.fork(), place, ..tended })
+        let prunes_for_room = self.pruner.as_ref().is_some_and(|it| it.makes_room);
+        Ok(Tended { fork: self.uploader.fork(), place, prunes_for_room, ..tended })
     }
 
     fn nudge_pruner(&self, ours: &Lineage, head: Head) {

@@ -110,6 +110,7 @@ impl OwnCopy {
             catalogue: self.catalogue.clone(),
             trouble: self.trouble.clone(),
             is_short: history.space().is_some_and(super::room::is_short),
+            prunes_for_room: false,
             hole,
             fork: None,
             read,

@@ -34,7 +34,10 @@ pub struct Pruning {
     pub trouble: Option<String>,
 }
 
-pub struct Pruner(SyncSender<(Lineage, Head)>);
+pub struct Pruner {
+    nudge: SyncSender<(Lineage, Head)>,
+    pub(super) makes_room: bool,
+}
 
 impl Pruner {
     pub fn start(
@@ -54,12 +57,12 @@ impl Pruner {
                 thread::sleep((RESTS * began.elapsed()).min(AGAIN_AFTER));
             }
         })?;
-        Ok(Pruner(nudge))
+        Ok(Pruner { nudge, makes_room: retention.when_full == WhenFull::Prune })
     }
 
     /// For an archive that has just found this cluster's line of the store to be the live one. History ends at `head`.
     pub(super) fn nudge(&self, ours: &Lineage, head: Head) {
-        _ = self.0.try_send((*ours, head));
+        _ = self.nudge.try_send((*ours, head));
     }
 }
 
@@ -128,7 +131,14 @@ impl Rounds {
             goes
         });
         let Some(&(last, _)) = oldest.last() else { return Ok(()) };
-        let pruned = prune_through(history, last)?;
+        let mut pruned = prune_through(history, last)?;
+        if pruned.files == 0 {
+            // No cut can be made beyond a hole, but the copy may have taken one from another.
+            let (whole, _) = history.readable_stretches()?;
+            if whole[0].begins_at_a_cut() && whole[0].start.0 > last {
+                pruned = prune_through(history, whole[0].start.0)?;
+            }
+        }
         if pruned.files > 0 {
             let (through, bytes) = (pruned.begins_after, pruned.bytes);
             tracing::warn!(%through, bytes, "deleted the oldest history to make room, as `when_full` says");
@@ -150,6 +160,10 @@ fn on_own_store(
 ) -> anyhow::Result<()> {
     let _lock = hold_off_upgrades(place)?;
     let history = History::open(place)?;
+    // A new world or an empty copy has nothing to prune, and no hole.
+    if history.segments()?.is_empty() {
+        return Ok(());
+    }
     history.check_has_no_rival()?;
     anyhow::ensure!(history.claim()?.is_some_and(|it| it.is_of(ours)), "the store is another cluster's");
     // It fails if the live line has another file in that place. A copy that is behind has none yet.

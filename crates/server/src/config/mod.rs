@@ -274,6 +274,11 @@ impl Config {
             return Err("`keys` is empty; name the folder of keys, such as \"keys\"".into());
         }
         let store = StorePlace::of(self).map_err(|error| format!("store: {error}"))?;
+        if self.history.keep_for.is_some_and(|age| age.0.is_zero()) {
+            return Err("history.keep_for (--keep-history): an age of 0 would delete all history; \
+                        give one such as 30d, or leave it out to keep it all"
+                .into());
+        }
         if self.history.when_full == WhenFull::Prune && !matches!(store, StorePlace::Folder(_)) {
             return Err("history.when_full: a bucket does not tell when it is full; use `keep_for`".into());
         }

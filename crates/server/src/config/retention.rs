@@ -92,7 +92,24 @@ impl From<Age> for String {
 
 #[cfg(test)]
 mod tests {
+    use quayside_cluster::Layout;
+
     use super::*;
+    use crate::Config;
+
+    #[test]
+    fn a_cluster_that_would_keep_its_history_for_no_time_is_refused() {
+        let flaw_of = |typed: &str| {
+            let layout = Layout { shards: 1, replicas: 3, directors: 1, archives: 3 };
+            let mut config = Config::new("cluster.toml".into(), layout);
+            config.history.keep_for = Some(typed.parse().unwrap());
+            config.validate().err().unwrap_or_default()
+        };
+        for typed in ["0d", "0s", "00h"] {
+            assert!(flaw_of(typed).contains("would delete all history"), "{typed}: {}", flaw_of(typed));
+        }
+        assert!(!flaw_of("1s").contains("history"));
+    }
 
     #[test]
     fn an_age_reads_back_as_it_is_written_and_one_with_no_unit_is_refused() {

@@ -144,3 +144,50 @@ fn room_is_not_made_from_the_past_of_a_younger_branch() {
     hall.history.choose(Some(own)).unwrap();
     assert_eq!(hall.read_through().unwrap(), [Tick(901), hall.world.tick()]);
 }
+
+#[test]
+fn a_store_that_has_yet_to_get_a_segment_is_no_trouble_to_prune() {
+    let store = tempfile::tempdir().unwrap();
+    let mut hall = Hall::in_folder(store.path());
+    hall.have_a_visit().unwrap();
+    for kind in [Kind::Segment, Kind::Checkpoint] {
+        let names = hall.history.ticks(kind).unwrap().into_iter().map(|it| kind.name(it.0));
+        hall.history.delete(names.collect()).unwrap();
+    }
+    // That of a new world, and that of an empty copy of an older one.
+    for head in [Head::default(), hall.head] {
+        hall.head = head;
+        let keeps_a_day = Retention { keep_for: "1d".parse().ok(), ..KEEPS_NOTHING };
+        assert_eq!(hall.take_a_round(keeps_a_day, store.path()), Pruning::default());
+    }
+}
+
+#[test]
+fn a_short_copy_with_a_hole_makes_room_up_to_the_cut_that_it_has_taken() {
+    let Some((_mount, store)) = small_disk() else { return };
+    let (mut hall, cut) = (Hall::in_folder(&store), Tick(3000));
+    (0..9).for_each(|_| hall.have_a_visit().unwrap());
+    let other = History::over(Arc::new(InMemory::new())).unwrap();
+    hall.history.copy_to(&other, |_, _| true).unwrap();
+    assert_eq!(crate::generation::prune_through(&other, cut).unwrap().begins_after, cut);
+    hall.lose(120);
+    hall.history.put(&[other.file(Kind::Opening, cut).unwrap()]).unwrap();
+    leave_free(&store, DISK_BYTES / 4);
+
+    let pruning = hall.take_a_round(MAKES_ROOM, &store);
+    assert_eq!(pruning, Pruning { made_room_through: Some(cut), trouble: None });
+    assert_eq!(hall.history.segments().unwrap(), other.segments().unwrap());
+    let (end, stretch) = (hall.world.tick(), hall.history.last_stretch().unwrap());
+    assert_eq!(stretch.opening, other.last_stretch().unwrap().opening);
+    assert_eq!(hall.history.replay_to(&stretch, end).unwrap().world().digest(), hall.world.digest());
+}
+
+#[test]
+#[should_panic(expected = "cannot cut beyond the hole: Hole")]
+fn a_copy_with_a_hole_is_pruned_beyond_it_with_no_other_copys_cut() {
+    let mut hall = Hall::open();
+    (0..9).for_each(|_| hall.have_a_visit().unwrap());
+    hall.lose(120);
+    crate::generation::prune_through(&hall.history, Tick(3000)).expect("cannot cut beyond the hole");
+    assert_eq!(hall.read_through().unwrap(), [Tick(3001), hall.world.tick()]);
+}

@@ -123,7 +123,7 @@ pub struct Inputs {
     unanswered: VecDeque<Unanswered>,
     /// The last moment at which a repeat of the unsent ones would still be in time.
     last_chance: Duration,
-    /// When that repeat is to leave, once they have been sent.
+    /// No answer puts that repeat off beyond this, once they have been sent. It may be long past.
     repeat_at: Duration,
     /// When the partner is to be sent the latest copies again.
     copy_again_at: Duration,
@@ -177,9 +177,9 @@ impl Inputs {
     pub fn repeat_timely(&mut self, now: Duration) {
         let timely = self.unanswered.iter_mut().filter(|it| now < it.acted + INPUT_WINDOW);
         timely.for_each(|it| it.again = it.again.min(now));
+        self.due = self.due.min(now + REPEAT_GAP);
         // Or an earlier input's answer would call it off.
         self.repeat_at = self.repeat_at.min(now + REPEAT_GAP);
-        self.due = self.due.min(self.repeat_at);
     }
 
     /// Whether the latest input asks the body to move.

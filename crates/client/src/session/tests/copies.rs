@@ -75,3 +75,13 @@ fn after_a_late_answer_a_copy_takes_two_packets_unless_the_line_is_known_to_lose
     };
     assert_eq!([packets(0, 200), packets(900, 50), packets(900, 200)], [2, 2, 1]);
 }
+
+#[test]
+fn the_repeat_that_follows_a_copy_keeps_its_gap_though_the_inputs_last_chance_has_passed() {
+    let (mut inputs, path) = (inputs(), Estimate::of_a_near_line(ms(400)));
+    let times = (ms(1_000), SCHEDULE.starts + ms(1_000));
+    inputs.act(times, SCHEDULE, &path, Platform::default(), Intent::default()).unwrap();
+    inputs.write(ms(1_001), path.round_trip, false, Seat(0), &mut Vec::new());
+    inputs.repeat_timely(ms(1_001));
+    assert_eq!(inputs.due(), ms(1_006));
+}

@@ -67,7 +67,7 @@ function withFullHouse(arrivals, house) {
       const head =
         (piece[0] ? 1 : 0) + (offset + 1_000 >= piece.length ? 0 : 4) + 8;
       const newest = [((2 * tick) & 127) | 128, (2 * tick) >> 7];
-      const contents = [0, 0, 0, ...newest, head, ...short(offset), ...part];
+      const contents = [0, 0, 0, 0, ...newest, head, ...short(offset), ...part];
       all.push([
         first + (tick - 60) / 0.03,
         Uint8Array.of(CROWD, 0, 0, ...short(contents.length), ...contents),

@@ -28,7 +28,7 @@ export function crowdDecoder(): (fragment: Fragment, newest?: number) => Showing
       const [part, ends] = [bytes.subarray(at, at + 1_000), isLast && at + 1_000 >= bytes.length];
       // With an age and an offset of its own.
       const first = ["Key", "Delta", "Fine", "Bends"].indexOf(piece) + (ends ? 0 : 4) + 8 + (7 << 5);
-      const head = [0, 0, 0, ...step(newest), first, newest - tick, ...unsigned(2, offset + at)];
+      const head = [0, 0, 0, 0, ...step(newest), first, newest - tick, ...unsigned(2, offset + at)];
       const events = session.call("session_receive", 0, 0, Uint8Array.from(message(141, [...head, ...part])));
       showings.push(...events.flatMap((it) => (it.kind === "crowd" ? [it.showing] : [])));
     }

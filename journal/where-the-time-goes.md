@@ -7,7 +7,7 @@ All figures are of [one run](../benchmarks/runs/shared-machines/p2-peak-996cc47c
 
 | ms | Typical | Slowest 1% | Limit | How the limit is counted |
 |---|---|---|---|---|
-| A tick is final, beyond its window of 300 | 40 | 73 | 15 | The grace of 6 for inputs in a gate, two hops and a sync to commit (3.6), a hop to an owner, about 2 for the second half of its step, and hops to a director and a gate. A hop takes 1.3 here |
+| A tick is final, beyond its window of 300 | 40 | 73 | 17 | The grace of 8 for inputs in a gate, two hops and a sync to commit (3.6), a hop to an owner, about 2 for the second half of its step, and hops to a director and a gate. A hop takes 1.3 here |
 | An input is answered, beyond its line | 28 | 69 | 10 | [Two commits and two hops](the-way-of-an-input.md#the-path) |
 | An input shows | 59 | 117 | 36 | [Half a frame's wait, the pass and its hops](the-way-of-an-input.md#the-path) |
 

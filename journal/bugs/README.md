@@ -505,3 +505,4 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [A name in the address](bug-a-name-in-the-address.md): an unseen character kept the visitor out
 - [A leave that joined, renewals that lagged, and names that were looked up once](bug-sdk-leaves-renewals-and-names.md)
 - [A ticket that a cache gave back ended the session](bug-a-cached-ticket-ends-the-session.md)
+- [An upgraded cluster forked its history from itself](bug-an-upgrade-forks-from-itself.md): files were left in an old outbox

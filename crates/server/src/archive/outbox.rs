@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use quayside_cluster::protocol::catalogue::{FileId, FileKind};
-use quayside_cluster::protocol::history::SEGMENT_TICKS;
+use quayside_cluster::protocol::history::{Link, SEGMENT_TICKS};
 use quayside_history::Point;
 use quayside_world::Tick;
 
@@ -111,25 +111,39 @@ fn last_opening(files: &[StoredFile]) -> Option<Tick> {
     files.iter().filter_map(|file| Kind::Opening.tick_of(&file.name)).max()
 }
 
-/// The file that these follow, and their last opening. A link that cannot be read is left blank.
+/// The file that the last unbroken run of these follows, and their last opening. A link that cannot be read is left blank.
+///
+/// Whatever lies before a gap was left in an earlier outbox, by an archive that was down, or was killed as it deleted that.
+/// It has no say in where the rest belongs: the hash of the file that the run follows stands for all before.
 pub(super) fn span_of(files: &[StoredFile]) -> Option<(Point, Point)> {
     let chain = files.iter().filter_map(|file| Some((id_of(&file.name)?, Unpacked::of(&file.bytes).ok())));
     let mut chain = Vec::from_iter(chain.filter(|(id, _)| id.kind != FileKind::Checkpoint));
     chain.sort_by_key(|(id, _)| (id.tick, id.kind == FileKind::Opening));
-    let (last, opening) = chain.iter().rfind(|(id, _)| id.kind == FileKind::Opening)?;
-    let (first, file) = &chain[0];
-    let before = file.as_ref().and_then(|file| match first.kind {
+    let last = chain.iter().rposition(|(id, _)| id.kind == FileKind::Opening)?;
+    let point = |nth: usize| {
+        let (id, file) = &chain[nth];
+        Point { tick: id.tick, link: file.as_ref().map(Unpacked::link).unwrap_or_default() }
+    };
+    let before = |nth: usize| point_before(chain[nth].0, chain[nth].1.as_ref());
+    let follows_a_gap = |&nth: &usize| match (before(nth), point(nth - 1)) {
+        (named, _) if named.link == Link::default() => false,
+        (named, there) if there.link == Link::default() => named.tick != there.tick,
+        (named, there) => named.link != there.link,
+    };
+    Some((before((1..=last).rfind(follows_a_gap).unwrap_or(0)), point(last)))
+}
+
+/// The file that this one says that it follows.
+fn point_before(id: FileId, file: Option<&Unpacked>) -> Point {
+    let before = file.and_then(|file| match id.kind {
         FileKind::Opening => {
             file.opening().ok().map(|it| (Tick(it.after.0.0.next_multiple_of(SEGMENT_TICKS)), it.after.1))
         }
         _ => file
             .segment()
             .ok()
-            .map(|(link, idle, _)| (idle.map_or(first.tick - SEGMENT_TICKS, |it| it.after), link)),
+            .map(|(link, idle, _)| (idle.map_or(id.tick - SEGMENT_TICKS, |it| it.after), link)),
     });
-    let (tick, link) = before.unwrap_or((first.tick - SEGMENT_TICKS, Default::default()));
-    Some((
-        Point { tick, link },
-        Point { tick: last.tick, link: opening.as_ref().map(Unpacked::link).unwrap_or_default() },
-    ))
+    let (tick, link) = before.unwrap_or((id.tick - SEGMENT_TICKS, Link::default()));
+    Point { tick, link }
 }

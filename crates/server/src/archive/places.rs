@@ -138,9 +138,11 @@ impl<'a> Places<'a> {
         let is_ours = |&(tick, kind): &(Tick, Kind)| {
             tick <= from.tick || self.files.iter().any(|it| it.name == kind.name(tick))
         };
+        // In this order: if another archive delivers and goes on meanwhile, nothing is lacking by the time that its files show.
+        let is_free = may_add && view.chain()?.iter().all(is_ours);
         match view.not_yet_stored(self.files) {
             Err(HistoryError::Fork(_)) => Ok(false),
-            lacking => Ok(lacking?.is_empty() || (may_add && view.chain()?.iter().all(is_ours))),
+            lacking => Ok(lacking?.is_empty() || is_free),
         }
     }
 

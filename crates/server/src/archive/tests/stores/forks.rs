@@ -40,7 +40,8 @@ impl Writer {
 
     /// The next generation, which has its opening in an outbox.
     fn with_outbox(&self, first: StartId, disk: &Path) -> (Writer, Outbox) {
-        let (lineage, (last, head)) = (Lineage::of_generation(self.lineage.world, 2, first), self.reached);
+        let lineage = Lineage::of_generation(self.lineage.world, self.lineage.generation + 1, first);
+        let (last, head) = self.reached;
         let (tick, earlier) = (last + 300, Header::new(&self.lineage, "test"));
         let opening = Opening { tick, after: (last, head.link), earlier, ..Opening::default() };
         let (file, link) = StoredFile::opening(&Header::new(&lineage, "test"), &opening);
@@ -411,6 +412,68 @@ fn an_archive_that_hears_first_from_a_replica_that_is_behind_does_not_take_its_o
     let mut restarted = real.restarted(Sharing::Scattered).on_disk(disk.path(), "var");
     restarted.uploader.open_copy(&history, &behind, real.reached.1).unwrap();
     assert_eq!(standings(&history), []);
+}
+
+/// Three generations, each with a segment of its own.
+fn upgraded_twice(disk: &Path) -> (tempfile::TempDir, History, Writer) {
+    let (folder, history, mut real) = stored_for(1);
+    for first in [2, 3] {
+        let outbox;
+        (real, outbox) = real.with_outbox(StartId(first), disk);
+        real.uploader.deliver(&outbox, &history, &real.lineage).unwrap();
+        real.ship(&history, 1).unwrap();
+    }
+    (folder, history, real)
+}
+
+fn chain_of(history: &History) -> Vec<StoredFile> {
+    history.chain().unwrap().into_iter().map(|(tick, kind)| history.file(kind, tick).unwrap()).collect()
+}
+
+#[test]
+fn an_upgrade_opens_no_branch_whichever_stored_files_were_left_in_the_old_outboxes() {
+    for left in 0..1 << 5 {
+        let disk = tempfile::tempdir().unwrap();
+        let (_folder, history, real) = upgraded_twice(disk.path());
+        let (mut heir, outbox) = real.with_outbox(StartId(4), disk.path());
+        let stored = chain_of(&history).into_iter().enumerate();
+        outbox.fill(&Vec::from_iter(stored.filter(|(nth, _)| left >> nth & 1 == 1).map(|it| it.1))).unwrap();
+        heir.uploader.deliver(&outbox, &history, &heir.lineage).unwrap();
+        assert_eq!(standings(&history), [], "{left:05b}");
+        heir.ship(&history, 1).unwrap();
+        heir.assert_is_live(&history);
+    }
+}
+
+#[test]
+fn files_left_in_an_old_outbox_fill_a_hole_in_the_live_line_unless_a_trial_brings_them() {
+    for (first, is_a_trial) in [(StartId(4), false), (StartId::of_a_trial(4), true)] {
+        let disk = tempfile::tempdir().unwrap();
+        let (_folder, history, real) = upgraded_twice(disk.path());
+        let (mut heir, outbox) = real.with_outbox(first, disk.path());
+        let stored = chain_of(&history);
+        outbox.fill(&stored[..1]).unwrap();
+        history.delete(vec![stored[0].name.clone()]).unwrap();
+        heir.uploader.deliver(&outbox, &history, &heir.lineage).unwrap();
+        heir.ship(&history, 1).unwrap();
+        heir.assert_is_stored(&history);
+        let live = chain_of(&live_line(&history));
+        assert!(if is_a_trial { live == stored[1..] } else { live.starts_with(&stored) });
+        assert_eq!(standings(&history), Vec::from_iter(is_a_trial.then_some(Standing::Copy)));
+    }
+}
+
+#[test]
+fn an_upgrade_of_old_disks_opens_a_branch_though_the_store_has_the_files_left_in_their_outboxes() {
+    let disk = tempfile::tempdir().unwrap();
+    let (_folder, history, mut real) = upgraded_twice(disk.path());
+    let (heir, outbox) = real.with_outbox(StartId(4), disk.path());
+    outbox.fill(&chain_of(&history)[..2]).unwrap();
+    real.ship(&history, 1).unwrap();
+    let stored = chain_of(&history);
+    heir.uploader.deliver(&outbox, &history, &heir.lineage).unwrap();
+    assert_eq!(standings(&history), [Standing::Rival]);
+    assert!(chain_of(&live_line(&history)) == stored);
 }
 
 #[test]

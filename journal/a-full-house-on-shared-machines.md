@@ -291,3 +291,8 @@ So gates' machines have eight cores, and sim nodes' six. Gates have real-time pr
 
 - **Real-time priority showed no gain here.** Frontends waited less for a core, 0.02 against 0.09, but 71 of the first run's late ticks were at one gate whose machine lost 81%, before it was emptied. The hosts grew worse for the third run, so it does not judge two threads.
 - **The second run is void for its relays alone.** Its bots were never over 0.31 s behind, but some relayed packets left 5.3 s late, and under one in a thousand over 90 ms.
+
+## The seventeenth question
+
+No fault has been played at a full house since gates shed and bots move. With a log's leader, the busiest sim node and the busiest gate killed in turn, does every answer stay right, and what is late?
+A plain peak comes first, to compare with, and to see whether TCP is what holds a relay up for seconds. The set is like the last.

@@ -3,7 +3,6 @@ pub mod report;
 mod systemd;
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -124,8 +123,9 @@ impl Options {
         config.save()?;
         keys::make_missing(&config)?;
         for (name, text) in files {
-            fs::create_dir_all(out.join(&name).with_file_name(""))?;
-            fs::write(out.join(name), text)?;
+            let path = out.join(name);
+            Files::real().create_dir_all(path.parent().expect("it is in the folder"))?;
+            Files::real().write_new(&path, text.as_bytes())?;
         }
         let (bundles, keys) = (bundles::folder(&config), config.keys_folder());
         if self.kubernetes.is_some() {
@@ -329,7 +329,7 @@ mod tests {
         assert_eq!(Config::load(&folder.join("cluster.toml")).unwrap().parts, config.parts);
         let (name, manifests) =
             kubernetes::files(&config, 2000, concat!("quayside:", env!("CARGO_PKG_VERSION"))).remove(0);
-        assert!(fs::read_to_string(folder.join(name)).unwrap() == manifests);
+        assert!(std::fs::read_to_string(folder.join(name)).unwrap() == manifests);
     }
 
     #[test]

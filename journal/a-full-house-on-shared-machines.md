@@ -296,3 +296,23 @@ So gates' machines have eight cores, and sim nodes' six. Gates have real-time pr
 
 No fault has been played at a full house since gates shed and bots move. With a log's leader, the busiest sim node and the busiest gate killed in turn, does every answer stay right, and what is late?
 A plain peak comes first, to compare with, and to see whether TCP is what holds a relay up for seconds. The set is like the last.
+
+**Every answer stayed right, and the gate's death cost about 30 late ticks.** 2b5befd1, without link-time optimisation, on 72 machines with a core fewer for gates and sim nodes. Eleven gates' machines lost over a quarter of their time in the first run, and 17 in the second.
+
+| | [Plain](../benchmarks/runs/shared-machines/q1-peak-2b5befd1.json) | [With kills at 25, 35 and 50 s](../benchmarks/runs/shared-machines/q2-losses-2b5befd1.json) |
+|---|---|---|
+| Verdict | Fail | Void: the bots were 37 ms behind at p99 |
+| Late ticks; joins refused | 73; 0 | 111; 0 |
+| Median tick: sealed, announced, final | 323, 338, 350 | 325, 340, 358 |
+| Guards missed | 7 | 19 |
+
+Processes were killed, not whole machines. With two late ticks a second anyway, only the gate's kill stands out. P7's 2 s were passed after it and after the leader's.
+
+The relays' hold-up did not return, so it is not traced. TCP had no timeout on any gate's machine in either run: all that it sent again were probes, which the other end already had. Twice a trunk had 150 KB waiting. Our guess is
+bots that move, tens of KB each, queued before other bots' packets in a slow tunnel.
+
+100,000 was not played again: no set of this day carried 40,000 with this rig, so it could only have failed for the same reason.
+
+## The eighteenth question
+
+`init --players` now lays a cluster out from these runs' figures, but no such layout has been played. Does the one for 10,000 carry `ten-thousand.toml`, a machine for each host that it asks for?

@@ -36,3 +36,6 @@ The simulator's passing tests at 100 kbit therefore have little margin: a change
 **A player who is slow to move** could pass 100 kbit in a drain with no cues at all. That is [mended](../when-bytes-count.md#a-drain-at-100-kbit).
 
 **Since [one bucket](../one-bucket.md).** A budget of 120 kbit holds in a cut, and so does one of 100 with no cues. In a cut amid long cues, 100 is still passed, by up to 9%: final ticks from two gates take all of it, and may overdraw it. Cues are then late.
+
+**Since [less cover and fewer copies](../needless-cover.md),** no cue is late in 144 shows with a cut, or in the 270 with a death, a pause or a drain. Both expected failures are now tests, and the second shares its shows with the budget's.
+We did not trace which change did it, and a build a few commits earlier still had late cues in a cut, so they may only be rare. The budget is still passed in a cut, by 0.8% in the first show found. Its first two seeds no longer show that, so its test looks at up to 24.

@@ -61,3 +61,33 @@ The 43 ms came in the first 4 s, and the last 4 s took 15 ms in all. It is proba
 - A refusal is still logged, and takes a check of its ticket. So about 20,000 a second can be told no, and the others wait for that.
 
 On 100 machines [the festival then no longer stood still](a-hundred-thousand.md#what-happened).
+
+## The limits on joins and sessions
+
+### Coming and going
+
+- **A join** is decided when a tick's events are sealed, up to 512 in a tick. The leader checks the ticket itself, on another thread, so a gate cannot admit anyone.
+  The joiner lands in their area while it has room, at six to the square metre, and otherwise on the nearest free ground. If there is none, they wait.
+- **A newcomer waits for a place.** The leader tells their gate that they are queued, and the gate says `Backlogged`, so that they do not try another.
+- **Gates ask no faster than the leader allows.** Each of their threads may name 640 sessions a second, and the leader grants 200,000 more among them all. A join counts as four.
+  A resume is asked once without waiting, and its repeats go first. Newcomers take turns, and are told `Backlogged` meanwhile.
+- **A player has one body at a time,** so a join waits until their last body has gone. Once a world has used 4 million body ids, a player gets
+  8 new bodies at once and then one in 10 minutes. Ids are rationed to last a century.
+- **A leave** is logged first. The body's shard then closes it, and the body goes after its last accepted input.
+- **An absent player is shown out** after at least 90 s in which no gate has reported them. Time in which the venue itself is down does not count, and a change of leader starts the count again.
+
+### Seats
+
+Gates report their players to the control leader every few seconds. A ticket that is seated on more than six gate threads loses the further seats, and gets new ones only slowly for a minute.
+
+### Sessions
+
+The log records which session has each body, and for two minutes how each session ended. So a session begins once and has one ending, whichever gates hold copies of its hello.
+A player with 100 endings in that time, refusals apart, is turned away as `TooOften`. One with 160 of any kind is refused only once a second. Spectators' sessions are logged too, up to 262,144 at once.
+
+A **resume** is answered from the leader's memory, once a majority have shown that it lacks no entry, and logs nothing. A join by a player who has a body is a **takeover**, and raises the body's *epoch*:
+
+1. The control group logs it, and tells every gate that the older session is replaced.
+2. The body's shard logs a **fence**, 65,536 past the highest number that it has answered. Gates pass each input on with its session's epoch. From here on
+   the numbers up to the fence are the older sessions', whose new inputs are refused, and those after it the newer's.
+3. The newer session is welcomed, with the fence as its `last_input`. If that is past 2^31 it gets a new body instead.

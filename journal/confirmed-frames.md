@@ -121,3 +121,25 @@ One byte for each repeated answer would save an estimated 0.3, or 1.2 at 30 inpu
 
 `tools/time-client.mjs` played 28 s of a player among 260, with 123 views a tick and the whole crowd. All of the client's work took 1.4, 1.5 and 2.0 ms a tick, of the page's 4. That was with the first reader, on a computer
 with over four times as much work as cores. The reader with vectors was not timed there, nor was the build before.
+
+## Rounds and frames in detail
+
+Each lot's owner sends every gate that the directors hear all of its bodies, provisional and final, in every tick, as compressed differences. The indexer sorts them by place, and the frontends share that index.
+
+- Provisional state counts only from the lot's present owner (P6).
+- A final tick is sent only once every lot's share has come, and matches the directors' announcement (P5). Where an owner has not reported by then, the directors have an understudy send its share. If a share is still late, the gate asks one node for it, which the announcement shows to have it, and later ticks go on meanwhile. Ticks that were passed over are asked for one by one, so that gates which come back do not hold up the lanes.
+
+In each tick, a *round* gives every player one frame, as fast as it can, so a gate's traffic comes in bursts. The rest of each packet is filled with the whole crowd,
+which the coder makes once for everybody. Every gate writes the same bytes, so a player who changes gate goes on where they were.
+
+A frontend keeps the last 32 ticks of each player's lists, in 48 KB, and writes new ones as changes from those that the player has confirmed.
+A partner keeps none, and its frames stand alone. These are the scenes of a full house at its peak, in kbit/s, by `cargo bench -p quayside-wire --bench near_frames -- peak`:
+
+| One way | 30 ms | 150 ms | 300 ms | The scenarios' delays | With no receipts |
+|---|---|---|---|---|---|
+| Pit | 33 | 45 | 59 | 37 | 92 |
+| Plaza | 30 | 43 | 59 | 36 | 101 |
+
+A round starts when its provisional view is ready, or with the next final tick if that is expected within half a tick. So the earlier of the two usually waits under 17 ms.
+A round waits for a final tick until 53 ms into its own, and for its provisional view until 66. A final tick that is 422 ms old gets a round of its own.
+A provisional tick that a player has missed, as their thread stalled or their lot was late, goes with the next if it is under 96 ms old, and so does its turn of the next 200.

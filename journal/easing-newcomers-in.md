@@ -57,3 +57,52 @@ The seven crowded scenes of `crates/world/src/tests/newcomers.rs`, newcomers amo
 On 12 other seeds, 10 cm in place of 5 also had no pass, but raised the runners' worst p99 from 7.35 to 7.86 cm. A vector of pairs with no newcomer
 skips the kick, and grown crowds get the bits that they got before, so the recorded crowds' bands did not move. The check's excuse is deleted.
 Zero in a million is a measurement and not a proof: the brace is a force, and enough force against it would win.
+
+## Growth in detail, and the guards' figures
+
+### A newcomer
+
+A body joins as a speck on the floor, and grows to its build in 64 steps. Everyone is round below, so a
+speck is inside nobody, however packed the place is. It slips out from under its neighbours into a gap, and parts
+them as it swells. At step `s` its radius is `s/64` of the full one, and the straight part of its height `(s/64)²`.
+
+| Where it is | It grows |
+|---|---|
+| Touching nobody | 4 steps a tick: grown in about half a second |
+| Among others | 1 step a tick: 2 s |
+| Pressed deeper than 2.7 cm | half as fast for each centimetre by which its contacts together exceed that |
+
+So it grows only as fast as the crowd makes room, and in a room that cannot hold everyone the last to come stay
+small. From its first tick it has its whole mass, takes inputs, pushes and is pushed. Contacts and the overlap guard
+use the same shape, which is what `Body::radius` and `Body::height` return. The small are firmer than the grown, or a
+crush would push them through each other, and they keep their full distance from walls and edges. A foot that would go over a
+speck kicks it aside, until their axes are 5 cm apart. The step of growth is the body's `age`. Players are sent it in eighths, rounded down.
+
+### Against the guards
+
+Each scene takes turns: 22 ticks in which overlaps and trespasses are checked, then nine whose inputs a
+prediction lacks. These are the worst 99th percentiles, over the pairs whose solid bodies overlap, in cm (`--lib tests::solidity -- --nocapture`). Nobody
+passed through a body, a wall or the floor.
+
+| Scene | Overlap (guard: 8 cm) | Correction (guard: 30 cm) |
+|---|---|---|
+| 8,000 press; 70% jump, 20% shove, 1% surf; a mosh pit, a circle pit, a barrier, a step | 5.0 | 22 |
+| 3,000 in the open all run at random, jump and shove | 4.9 | 28 |
+| 3,000 press and ask to shove in every tick | 6.3 | 11 |
+| A fifth of 2,000 surf to one spot | 5.1 | 0.7 |
+| 8,000 run at one spot of the stage | 6.0 | 0.5 |
+| 8,000 walk at it | 4.0 | 0.1 |
+
+Joins are held to the overlap guard in every single tick (`--lib tests::newcomers -- --nocapture`):
+
+| Joins | Worst tick's p99, cm | Deepest, cm | The last is grown after |
+|---|---|---|---|
+| 1,500 at 300 a second, into 8,000 who press | 4.7 | 6.7 | 11 s |
+| 4,000 in one tick, into 4,000 who press | 6.1 | 7.2 | 57 s |
+| 1,000 at 900 a second, into 3,000 who press, jump and shove | 6.0 | 8.5 | 34 s |
+| 2,800 into an area that holds 560, and press to its middle | 5.8 | 7.3 | 23 s |
+| 3,000 runners at 600 a second, among each other | 5.6 | 8.0 | 7 s |
+| 300 on one spot | 4.1 | 4.7 | 11 s |
+| 1,200 into a closed room of 8 by 8 m | 5.8 | 6.4 | many are still small at 15 s |
+
+So is building on a crowd (`--lib tests::closing -- --nocapture`). A barrier, a tower or a closed zone in a pit of 4,000 leaves the worst tick's p99 under 6 cm, and a crowd that presses off a terrace of 4 m under 7.5.

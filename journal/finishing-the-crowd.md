@@ -76,3 +76,37 @@ ordinary zone, since bodies that are eased out often meet with such a force for 
 
 Faces that cross make cells by the cube of their number. Coarser cells everywhere would spoil the walls, and dropping the worst node might drop the floor. So the exact partition has a budget, and
 past it only cells under many surfaces are left a metre wide, and named. 400 huge triangles went from over a minute to 1.7 s, and 2,000 take 2.3.
+
+## Each behaviour in detail
+
+An upright capsule of 0.14 to 0.21 m radius, 1.52 to 1.94 m and 50 to 98 kg, all drawn from its id. The sizes vary
+so widely because like discs freeze into a crystal. Its whole state is 56 bytes of integers. They include a running
+hash of its inputs, so that losing, doubling or moving even an input that does nothing changes the digest.
+
+| What | How it works |
+|---|---|
+| Legs | Close the gap to the wanted velocity in 0.5 s, at no more than 2.7 m/s². The top pace is 4 m/s. |
+| Room | A body keeps a fifth of its radius free about it, as with its arms, at 3.5 kN/m. That is soft, so density follows pressure. It is not drawn and is not overlap, but those who press on it are in one island. |
+| Contact | The capsules themselves add `2e8 d⁴` newtons at `d` metres of overlap. They spring back slowly, have a little friction, and brace against a fast collision. |
+| Squeeze | Half the sum of the forces on a body. Effort fades with it: to nothing at 470 N for a walker, and at 1,500 N for someone who presses. |
+| Stride | The ground that a body covers in the next 0.6 s. Effort fades as others get into it, most for those who go the same way. So walking slows with density, and people queue. |
+| Press | Keeps a few newtons of effort whoever is in the way. They add up from a pit's rim to its front. |
+| Squeezing past | Between neighbours who want different ways, friction works toward the slide that both want. It grows with the crush, so it works at the barrier too, and is limited to under 0.5 m/s. Two who go the same way queue instead, until they are jammed. |
+| Making way | People step sideways out of a runner's stride, which holds a mosh pit open. They hardly do for one who comes from right behind, who so cannot plough in. A runner swerves round those who are not coming head on. |
+| Balance | Someone who is packed in steps along when the crowd moves, and then back toward where they stood. That carries waves, and makes the sway. |
+| Jostle | Whoever is stuck pushes this way and that. This breaks the arches that would block a gate. |
+| Corners | Whoever meets a wall within a metre of an opening makes for the opening. A walker who is pinned against a wall peels off it. Whoever is wedged beside an opening now and then turns back. |
+| Jump | 0.21 m. One that is asked for just before landing is made on landing. The legs keep steering during a hop. |
+| Shove | Up to 550 N for 0.2 s, on whoever is ahead within 0.2 m of the chest. The next can follow after 0.4 s. Every 4 s a packed body can also throw its weight into one. |
+| Surf | Those within reach lift the body, each taking at most 30% of its weight. Over their heads it lies back and is carried at up to 1 m/s. Whoever has found no room to lie down after 2.4 s, or 0.8 s over the shoulders, is let go. An upright body parts the heads under it like a wedge. |
+| Walls | Hard. A move that would end in one slides along it, or is not made. A low step is stepped onto. |
+
+Three rules keep a crush from breaking the solver. A *speck* is a body that has shrunk, or not yet grown, to under 6 cm of radius.
+
+| | |
+|---|---|
+| Heaps | Bodies that overlap deeply part at a limited speed. Whoever is squeezed by over 6 kN shrinks, and grows again as there is room. |
+| Specks | Nobody may cross a speck. In each tick a line parts it from each neighbour, and both keep to their side. |
+| Throngs | Nobody moves toward a tight cluster of over 24 small bodies. So a nook fills and takes no more, which bounds each body's contacts. |
+
+Whoever a block is built on becomes a speck, and is eased out by the nearest free side, or else by its top. Venues has the same for closed zones.

@@ -116,3 +116,63 @@ some node waited in every tick for the announcement of the tick before: two hops
 ## Idle nodes
 
 Every part's HTTP thread woke twenty times a second, to date operators' calls, which only directors take. On a sim machine of a full house that was a tenth of all that the 33 nodes used.
+
+## The thresholds in detail
+
+### Making a plan
+
+1. Five times a second, each node sends the leading director a **survey**: its bodies' places, velocities and islands, their contacts with other lots, and the time that they take.
+2. The director joins these into the islands of the whole crowd. An island that fits on a node is kept together, with the bodies that are about to touch it. A larger one may be cut anywhere, unless it is in a throng.
+3. It deals them to lots by a tree of straight cuts. A cut moves only when one side is too heavy, so most bodies stay where they are.
+4. It proposes the handoffs to the control group, which logs them for a future tick. Moves beyond about 4,000 bodies, or a twentieth of a larger crowd, are left to the next plans, unless their lot holds over four times its share.
+
+### How many lots
+
+Lots are sized by the processor time that their owners spend on them, so there is nothing to tune. A body costs up to five times as much when it runs, shoves or is crushed as when it stands alone.
+An owner takes the median of its last ten frames, and the director shares that out over the lot's bodies by how many neighbours each has.
+
+| | |
+|---|---|
+| Lots are added | At once, when the mean lot would take over 12 ms a tick, or hold over 5,000 bodies. One is also added for a single lot that takes over 20 ms, up to half as many again |
+| Lots are dropped | When the crowd has taken a quarter less for 10 s |
+| At most | One for each node, and none of under about 400 bodies. None is added while most machines are short of processors |
+| A small show | Is spread over up to four lots of 800 |
+| An island *fits* a node | If it has no more bodies than would take 12 ms, at the price of those who are near others in the median lot. With too few nodes for that, it is one node's share of the crowd |
+
+Time in which a node is kept from running does not count. A processor that is over 30% slower is given fewer bodies, and the other lots stay as they are.
+The leading director logs `sized the lots` at each change. `bodies_per_node` lowers the 5,000, and the 400 and 800 with it, to spread a small crowd over many nodes for a demonstration or a test.
+
+### Which machines
+
+Each lot has three lanes, on different machines and in different zones. They do the same work, so the delay of a lane's report after the first is time that its machine has lost, to its host or in its network.
+
+A machine is *slow* if for two seconds of three that delay is 2 ms more than twice the median machine's. Its lots then go to their understudies, and its lanes to nodes elsewhere that have no more to do.
+It gets no new lane for a minute if others have room, and nothing moves back. Fewer than half of the machines are slow at a time.
+
+## The planner on scripted crowds
+
+cargo run --release -p quayside-placement --example placement -- 31 churn club crush
+
+This steps scripted crowds for 36 s, with real surveys and the real planner, whose plans take effect nine ticks
+after their surveys. *Counted* is how many bodies the guard is about in a mean tick. Times are modelled: 1.5 µs for a body, and 0.3 more for each of its neighbours.
+*Halo* is the bodies within 4 m of other lots' rectangles, over all bodies. The shows `house` and `march` have 40,000.
+
+| Crowd | Bodies | Whole, % | By heir, % | Counted | Merges/s | Handoffs/s | Lots | Heaviest lot p50, worst, ms | Halo |
+|---|---|---|---|---|---|---|---|---|---|
+| churn | 3000 | 100.0 | 99.9 | 288 | 1581 | 201 | 4 | 2, 3 | 0.44 |
+| club | 2000 | 100.0 | 100.0 | 1076 | 585 | 130 | 3 | 4, 4 | 0.40 |
+| crush | 8500 | 100.0 | 98.0 | 1 | 746 | 205 | 4 | 9, 15 | 0.76 |
+| gig | 3000 | 100.0 | 100.0 | 1220 | 1328 | 0 | 1 | 11, 12 | 0.00 |
+| brink | 3600 | 100.0 | 100.0 | 1487 | 1406 | 0 | 1 | 14, 15 | 0.00 |
+| mosh | 2500 | 100.0 | 99.4 | 26 | 2786 | 392 | 4 | 10, 11 | 0.12 |
+| throng | 9000 | 99.5 | 67.3 | 257 | 5750 | 6277 | 4 | 8, 18 | 0.97 |
+| standing | 8500 | 100.0 | 98.7 | 51 | 1153 | 399 | 4 | 6, 17 | 0.61 |
+| idle | 6500 | 100.0 | 100.0 | 1374 | 1824 | 0 | 2 | 14, 14 | 0.00 |
+| knots | 4000 | 100.0 | 100.0 | 997 | 1573 | 1489 | 4 | 3, 9 | 0.53 |
+| crossing | 6000 | 100.0 | 99.6 | 226 | 2326 | 979 | 4 | 10, 16 | 0.67 |
+| heap | 5000 | 100.0 | 100.0 | 1640 | 542 | 829 | 4 | 12, 17 | 0.62 |
+| pier | 6000 | 100.0 | 100.0 | 387 | 1067 | 8 | 4 | 3, 3 | 0.01 |
+
+**Placement is at its worst where a thick crowd is on the edge of becoming one island**: while a pit packs, or when
+thousands stand or mill shoulder to shoulder. There islands of hundreds form, double and break up in less time than
+a plan takes, and handoffs run to thousands a second. The seed can decide that: on another, `standing` has 3,000 a second as it packs.

@@ -115,3 +115,22 @@ In its first 100 ms at 150 kbit a partner spends 1,400 bytes on final ticks, and
   That is the test's case. **With a partner it is still 86.**
 - **A player who has been asked to move** is again sent no missed ticks by that gate, for 700 ms.
 - **The floor.** Two gates that send all that they may fill a second to the byte, less the trickle while the partner covers. After a hold-up a bucket still sends less than the window did, so that test's floor is 34,000 bytes, where it was 36,800.
+
+## The buckets in detail
+
+A player's budget, 300 kbit/s at most, holds for their gate and its partner together. Each gate has one token bucket for the player, and the two buckets' rates and depths add up to the budget.
+
+| Budget, kbit/s | Own gate: depth, rate alone, rate shared | Partner: depth, rate while it covers |
+|---|---|---|
+| 300 | 1,500 B; 281 and 197 kbit/s | 700 B; 84 kbit/s |
+| 100 | 1,000 B; 86 and 48 kbit/s | 550 B; 39 kbit/s |
+
+A gate is alone only while its partner's last heartbeat promises silence, and a partner's bucket fills only while its heartbeats say that it covers.
+Under about 235 kbit/s a partner saves ticks up, and has at most 47 kbit/s. The player's own gate has the rest, but about 55% while they change gate or partner, as there may then be two of either.
+On such a budget, a gate whose player has no partner also uses the partner's depth: 92 kbit/s of 100.
+
+A bucket is spent in strict order: final ticks and answers, cues, the nearest, look-ups, the next 200, and the whole crowd, which takes only what would otherwise overflow. When room is short, ticks wait and share a frame.
+A final tick that would be late may overdraw it a little. Bytes count from when they really leave, so a stall is not followed by a burst over the limit.
+A path that stands still delivers in a bunch, which only the player can see. A budget has room for about 50 ms of that. Their client tells of any more at once, and the whole crowd gives way for the rest of that second.
+That makes up for 200 ms from any distance, and for more if the player is near or is not being sent all that fits.
+A thread that often stalls trades 19 kbit/s of a full budget for a deeper bucket, and sends the whole crowd that its lost frames would have held in further packets.

@@ -80,3 +80,19 @@ The price of these gates as a whole is in [the measured runs](runs/rehearsals.md
 - **A stray old frame from a dead gate restarted a client's patience.** The worst return took 2.31 s, and 1.72 s once such a frame no longer counted.
 - **A gate that was restarted at once told its partners that all was sent,** though it had forgotten its players. They lost 17 to 24 final ticks. We found this in Chromium, and the simulator now has it.
 - **The check timed acknowledgements from the partner's copy,** which is never answered while the gate serves.
+
+## The timings of covering
+
+A gate can stall or die at any moment, and a far player would need too long to dial another. So each player keeps a second connection, to a *partner* of their gate.
+The directors name four partners for each gate, on other machines that are not slow, and the gate deals its players among them. A failed gate's load is thus spread over four others.
+
+- **Final ticks.** With each tick, a gate tells its partners the last tick that it has heard of, that each of its threads has in hand, and that it has sent to everyone.
+  If it is behind with any, the partner sends that tick itself: 25 ms after hearing of it if the gate has not, or sooner if its deadline is near, after 70 ms if a thread lacks it, and at 455 ms if it is only unsent.
+  This is called *covering*. The partner asks nobody first, since a wrong guess costs only a packet for each player. A thread that wakes sends what can still be in time all the same, as the partner may have stalled too.
+- **Inputs.** A client sends its partner a copy of each input that is still unanswered near the end of its window. The log takes whichever copy comes first.
+- **A longer failure.** After most of a second, the client makes the partner its gate. That needs no handshake, and no word from the log. A partner that falls silent is replaced.
+- **No gaps.** A newcomer's join is held until they have reached their partner. When a player changes partner or gate, the old one covers until the new partner is ready.
+- **The last resort.** A client can ask for any of the last 256 final ticks that it lacks.
+
+A covering partner also sends answers, cues, the performers and, after a while, the coarse grid. It sends no other provisional state, so during a stall the near crowd is drawn from final ticks.
+A player who has just fled a dead gate has no partner for two or three round trips.

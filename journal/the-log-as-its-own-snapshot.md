@@ -69,3 +69,28 @@ a tick of 10,000 inputs took 1.5 ms, and deciding and answering them 1.7 ms more
 - **Every waiting pull was answered in one wake,** with no heartbeat meanwhile. A wake now answers about 8,000 inputs.
 - **Forgetting** looked at every page of every body, in the entry of a seal, on all replicas at once. It now takes pages
   off the front, in the entry after. It still adds about 3 ms to one tick in 150, away from the seal.
+
+## Every answer, in the order of the checks
+
+A shard's leader answers an input by the first row that fits. It tells the gate once a majority have synced the answer (P1), and a disk outside the group has noted that.
+
+| The input | Its answer |
+|---|---|
+| has a number that belongs to another session of its body | none |
+| has a number that was answered in the last 65 to 70 s | that answer, whatever it now contains |
+| has a number no higher than one answered before that | too old to tell |
+| is new, and beyond the 120 a second, or 600 at once, that its gate may send for one body: twice what a gate lets through | none until it is sent again |
+| is of a body that has been closed, or of a session that has been replaced | refused: absent |
+| is late by its gate, and for a tick that is still open | none until that tick is sealed, or its window has been closed for half a second: another gate may hold a copy that was in time |
+| has an objection from its gate, which knows when it arrived and when its body joined | refused for that reason |
+| is for a tick that the control group has not sealed, while that group is 200 ms overdue | none until it goes on, as it may restart the schedule. Refused as early if the tick is over 56 ahead, or the schedule has lasted under 30 ticks |
+| was judged by its gate under an earlier schedule | refused: early |
+| is for a sealed tick | refused: late |
+| is for a tick more than 4 s beyond the last seal | refused: early |
+| moves its body, and is for a tick more than 56 beyond the control group's last seal | refused: early |
+| is none of these | accepted, at the tick that it was stamped with |
+
+The memory for one body's answers is bounded. A player who scatters their input numbers can fill theirs, and then waits for answers until old ones expire. Nobody else notices.
+
+Inputs that were accepted before the control group was overdue may be for ticks that a restart of the schedule then puts in the future. They are applied, but the intent of the
+highest number holds.

@@ -40,3 +40,19 @@ Now an account is forgotten by its own age, which the base holds, and whatever o
 
 Our first version of ageing without seals had a fault of its own, which that search found at its 64th seed: after a long wait an account was forgotten while its last
 inputs were still served from memory, and a lane's pull missed them.
+
+## Lapses in detail
+
+Five times a second each gate tells every replica of a shard whose packets it has had, and how long ago. When no gate has heard a player for 1.9 s,
+and their body may be trying to move, the leader logs a **lapse** in the oldest open tick: an input with number 0, which sets the pace and the stance to 0.
+So final state stays a function of the log, and a gate that dies stops its players' bodies by saying nothing.
+
+A report also says when it was made. What it has waited in a queue is taken off, unless every other report meets that queue too.
+
+A gate repeats itself until the lapse's tick is final. So a leader that has many ticks to seal, as after a lost majority, can put each lapse in the tick in which it fell due. If it has restarted or been paused, it first listens for half a second. After a mere change of leader it listens for one report.
+
+A player who resumes, stands by or waits at their partner has no seat there, and is named to every shard. If over 64 on one of a gate's threads may be newcomers, each is named every 0.8 s, and only if they have been heard again.
+Of those with no seat who have fallen silent, a thread repeats only the first 64.
+
+If no gate knows of the session that gave an intent, that session's last input counts as its last packet. That is so after a power cut, and when another session has taken
+the body over. An input that was accepted for a later tick is still applied there, and gets a lapse of its own.

@@ -23,7 +23,7 @@ The first two are guards, and not breaches of P3 and P6, because a starved compu
 
 ## What then fails
 
-**Islands.** By the first reading, five of [thirteen scripted crowds](../../docs/placement.md#figures) had 36 to 78% of their bodies with all of their island, against 95.
+**Islands.** By the first reading, five of [thirteen scripted crowds](../lots-by-time.md#the-planner-on-scripted-crowds) had 36 to 78% of their bodies with all of their island, against 95.
 `all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd` showed that. A plan takes effect nine ticks after its survey, and at the threshold of percolation a large island gains strangers in nearly every tick.
 Surveys twice as often, smaller budgets and entourages [were tried](../what-has-lasted-a-second.md) under other readings. It is [mended where one node can step the crowd](bug-islands-in-a-thick-crowd.md).
 

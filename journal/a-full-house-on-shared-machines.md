@@ -320,3 +320,8 @@ bots that move, tens of KB each, queued before other bots' packets in a slow tun
 **It lets all in and keeps the median tick in time, but did not pass.** 45d22db8 played twice, with `--like-init --cores 4`, on the 16 machines that it asks for if the log is to have five replicas. Gates' machines had four more cores, for the bots.
 [The first run](../benchmarks/runs/shared-machines/r1-ten-thousand-like-init-45d22db8.json) is void, with 19 late ticks of 930 in one second. [The second](../benchmarks/runs/shared-machines/r2-ten-thousand-like-init-45d22db8.json) had one, and missed five guards, the same as a full house does.
 The median tick was final at 325 and 323 ms. Half of the machines lost a quarter of their time or more, which the sizing does not allow for. The layout for 40,000, and a power cut of such a one, have not been played.
+
+## The nineteenth question
+
+Only the peak has been played since lots were sized by time and gates began to shed. What does the whole five-minute show miss that the peak does not? Do 24 large gates cost less than 40, and are fewer ticks late with fewer machines to wait for?
+And what breaks first at 100,000, now that shedding stops when it no longer helps? One computer holds neither crowd, and has no hosts. One set of 72 machines plays all of them in turn.

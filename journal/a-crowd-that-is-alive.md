@@ -61,3 +61,24 @@ whoever is in a fixed square gave 21 s from the same run, and that is what `meas
 A lot's halo and rim followed its rectangle, so 300 in a line round the pit made one owner predict nearly all 20,000. Cutting
 such an island would break the rule that only a large one is cut. So a lane now keeps only those who are near one of its
 bodies, and predicts no more of them than it has of its own, or 400: 1,632 bodies in that case. It is still *sent* the whole rectangle.
+
+## Scripted players beside real bots
+
+The last column is from one run of `scenarios/living-pit.toml`, with 4,150 bots, under an earlier version of the rules.
+
+| | Held to | A pit of 9,000, scripted | Bots, a pit of 4,000 |
+|---|---|---|---|
+| Hexagonal order ψ6, where 1 is a crystal | at most 0.7 | 0.58 | 0.60 |
+| People a square metre at the front: all, half and a fifth of the effort | under 7.5 at a fifth | 10.1, 8.6, 7.2 | 9.8 at all |
+| ... 30 s after easing off | under 7.5 | 7.1 | 6.7 |
+| The slowest who walks out gains, in 30 s | 5 m | 7.9 m | 6.5 m |
+| The median who walks out; who runs | under 0.4; 0.5 m/s | 0.35; 0.44 | |
+| The best of 20 sprinters gets in, in 10 s | under 7 m | 6.0 m | |
+| A gate of 0.5 m passes, calm; keen: crowds of 75 to 300, pens and lanes | 1 to 1.3 a second | 1.04 to 1.21; 1.07 to 1.22 | 1.02; 1.04 |
+| Each further metre of door, calm; keen | about 2 a second | 1.8; 2.1 | |
+| 400 shove, and 30 who are 8 m ahead move; one shoves | 10 cm; a third of that | 17 cm; 0.2 cm | |
+| Sway of 150 people, rms; its period | decimetres; 10 to 30 s | 41 cm; 19 s | 32 cm; 21 s |
+| People whose sway is at least half alike | hundreds | 650 | |
+| Density inside a mosh pit; a circle pit, of 150 each | under 5 | 4.6; 1.0 | 3.9; 2.2 |
+| Overlap p99 as two crowds collide | 8 cm | 6.5 cm in the worst tick | 5.2 cm (`stampede.toml`) |
+| Surfers who let go are all on their feet after | 5 s | 1.8 s | 1.4 s |

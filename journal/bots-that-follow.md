@@ -86,3 +86,20 @@ Playing the control from the other threads would save 3%, but they would have to
 - Abusers and the eight decoders of each crowd stay where they began.
 - A relayed packet is timed as it is read on its gate's machine, so the network between machines is in no figure but the witnesses'.
 - A gate does not know that its bots are short of time, so it takes players until its machine is full.
+
+## A fleet in detail
+
+Each machine plays its own share, with no coordinator.
+
+| | |
+|---|---|
+| Bots | Each runs on its gate's machine, at a lower priority. When a player changes gate, their bot moves there with its session and all that is on its link. `players.handed_over` counts the moves. Abusers stay where they began, as do the few who decode the whole crowd. |
+| Connections | Every player has their own to their gate and to its partner, and each is made on that gate's machine. The bots there *relay* it for a bot that is elsewhere. What one machine has for another leaves in one TCP write every 10 ms. With `--players-per-connection` nothing is relayed and no bot moves, and connections to other machines are shared (`--players-per-far-connection`). |
+| Relays' times | A packet is given to its relay up to 50 ms before its link would deliver it, and waits there for its time. What comes back is timed as the relay reads it. A packet that leaves late counts against the venue (`bots_relay_delay_ms`), and one that is a second late voids the run. |
+| Witnesses | 300 of the bots run on machines with no other work, and share no connection. The report includes them in every figure, and gives them apart under `witnesses`. |
+| Faults | Machines tell each other how their parts stand, choose the same victims from that and the seed, and each strikes its own. So a "leader" is whoever led 0.3 to 0.8 s earlier. Bots are never struck, nor are feeders except with `all`. |
+| Arrival times | An input for another machine counts as delivered when it is sent, plus the shortest recent pong from that gate, up to 3 ms. |
+| The report | Each machine sends its record to machine 0, which checks it. A missing record voids the run. With `--first-only-checks` machine 0 runs nothing else, so the next run need not wait for it. |
+
+The report also describes the network. `cluster.network_per_s` has its traffic, resent segments and dropped datagrams.
+`cluster.probes` says how many probe datagrams were lost or held up, and how far apart the clocks may be.

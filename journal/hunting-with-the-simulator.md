@@ -73,3 +73,81 @@ long broken. A shorter bound would catch up sooner, and give up on outages that 
 
 No show had enough nodes for one to doze. One seed in 23 now has forty more, chosen so that no seed which had failed is among them, and no dice are thrown for it. Chance hardly ever needs
 such a spare: one was cast in 1,000 seeds. So a story kills the first 50 nodes of 60 at once. Finality is back within 2 s, and it found nothing.
+
+## Shows, the oracle and features in detail
+
+### A show
+
+12 to 47 players, 15 to 300 ms away on lossy lines, run about in a small hall, change gates, leave and come back. Lots
+hold a handful of bodies, so nearly every body is at a boundary between nodes. There are one or two shards, groups of three or five, five to nine
+sim nodes and two or three gates, on three to five machines whose clocks drift. One show in 23 has forty more nodes, most of them idle spares. Most shows last 11 s, some storms 30 or 80.
+
+| Seed ends in | Fault profile | What happens | Demanded, beyond right answers |
+|---|---|---|---|
+| 0 | calm | A node and a gate are added, others are drained, a barrier moves. | No late tick. Every input in its window is accepted, and no other. Nobody is turned away for overload. |
+| 1 to 3 | single faults | Two faults, one at a time, never of a majority. | Finality is back within 2 s. No late input is accepted, and away from the faults none in time is refused. |
+| 4 to 9 | storm | Up to a fault a second, of anyone, on a network that loses, doubles, reorders and hoards. | Recovery once all is healed. |
+
+A fault is a **harm**, a **victim** and a **trigger**.
+
+- Harms: kill (unsynced writes are lost, though the one under way may land), pause, slow, stutter, slow jobs, congest (a queue on its line, or on one link), retransmit (each link into it stands still now and then, in two stories),
+  cut (both ways or one), a partial cut (only some links, some one way), a wiped, rewound, corrupt or full disk, a wall clock off
+  by 80 ms to an hour, drain, the object store away, a moved barrier, a stolen gate's key (in one story). A wipe is also how a replica is replaced.
+- Victims: from one process to a lot's whole assignment, a machine, a majority, all of one kind, or everything.
+- Triggers: at once, or at the next handoff, seal, election or recovery.
+
+Two storms in three draw from only a few harms and victims. Five patterns are added that chance would seldom find:
+
+| | |
+|---|---|
+| **siege** | No checkpoint can be kept for 26 s, longer than a lane remembers. Then lanes or directors die. |
+| **upheaval** | The control replicas restart while most of their wall clocks are wrong. |
+| **ambush** | A minority falls behind, one of the others forgets, and the rest go away. |
+| **noisy neighbours** | Replicas stutter, or their lines queue, so that leaders are replaced while they still speak. |
+| **schism** | A leader of five goes on writing to one follower. The other three, who elect a new one, still hear that follower acknowledge. |
+
+Seeds from 1,000,000 on are storms with more. In most, some ticks take up to 1.5 s to step, for whoever steps them, and nodes *hang* in the middle of a turn. In one in four
+no tick is final for 26 s, and meanwhile some sim nodes and directors go for good.
+
+Seeds that end in 46 or 96 have a *bare* siege and no other fault: then the directors die, or the third archive is wiped and the sim nodes die.
+In one storm in seven the venue waits for a checkpoint after 4 s, not 20 minutes. No more disks are damaged at once than P10 allows.
+
+### The oracle
+
+The oracle is the simulator's checker. It steps a reference world, uncut, from the inputs that were acknowledged, and checks each promise.
+
+| | Check |
+|---|---|
+| P1 | As an acceptance leaves a shard, the input is on a majority of its disks. |
+| P2, P3 | Each input has one answer, from the log, for its own tick, remembered for a minute. None goes without. |
+| Rollback | One frame in seven is stepped again from its final state, with each input that its owner had seen at its own tick, and must match to the bit. In a calm the owner must have seen every input that reached a gate 100 ms before. |
+| P4, P7 | When each gate heard of each tick, against the schedule. |
+| P5 | As any replica of a shard hands out inputs, a majority of the disks have one and the same entry at its last index. |
+| P5, P8 | Every digest, final view and exact state that anyone was told is that of its own world. Each final scene has the true nearest, and the same ones as any other copy of it. The archive holds the same tick events and inputs, with no hole. |
+| P6 | Ownership follows the tick events, and member hashes match. A deposed owner's scenes are tagged, and no player may receive one. |
+| P6 | No intent lapses while a sound gate reads its player's packets, whatever single faults strike. That of a player who vanishes always does, and within 2 s if no fault is near. |
+| P9 | Capacity holds, nobody is taken out unasked, and the doors open again by themselves. Nobody gets in before one who was in the queue when they came. |
+| P10 | As a director proposes that a checkpoint is kept, a majority of the archives' disks have it. |
+| P10 | No part panics or raises an alarm. Within 20 s of the healing every player has had a new input accepted, and seen its tick in both lanes, unless the venue is full. |
+| P11 | No body is given to two players, and no input is answered that its player did not send. |
+| Bans | With a steward in the show (`crates/simulator/src/tests/stewards.rs`): each call is logged once, as it was answered; a banned player gets no body, and theirs goes; after 1 s no gate serves them, whatever its faults. The steward also bans a gatecrasher, who keeps coming to every gate as a spectator and a standby. |
+
+`crates/simulator/src/tests/stories.rs` adds what only a chosen fault can show: no late tick when an owner dies, players back within 2 s of their
+gate's failure, joins refused in overload, and disks that stop growing. `crates/simulator/src/tests/stalls.rs` has slow ticks, long waits, and a node that computes wrongly.
+
+### Features
+
+Any of these words before the seeds adds to each seed's own show, as in `hunt concert changes 0 100`. With `mixed`, each seed draws its own features,
+and its last digit gives its profile however large it is.
+
+| Word | Adds | The oracle also demands |
+|---|---|---|
+| `concert` | Players have names, two perform, and the operator gives cues and runs, pauses and skips a set list | Each client is told every cue that held after it came, once, with the tick that it has in the generation that tells it. So it is told of each move of one that still holds. A cue is in the log once if it was taken, and never if it was refused. In every tick, the cue that holds is where a playhead is that knows only the operator's calls |
+| `steward` | Bans, removals and moves | See Bans, above |
+| `homes` | Three tickets are in two tabs, and three players vanish | See P6, above |
+| `spares` | A replica that is dead, or has been full or slow for 10 s, starts again with an empty disk, by a real spare's rule | |
+| `broadcast` | Each archive reads the live log, as for a broadcast | It reads the true events and inputs, and catches up after the healing |
+| `queue` | Half of the players fit, and each leaves soon after getting in | Their order, but not in a storm, which may keep anyone away until they are passed over |
+| `zones` | Six machines in three zones. A machine's fault strikes its zone | After the healing every lot has a lane in each zone, and nobody's partner is in their gate's zone |
+| `rules` | The operator loads, swaps and unloads a show's own rules, some of which trap or never end, and players say words | Boards are those of one world stepped whole, and the rules are given each cue once |
+| `changes` | The operator twice changes the numbers of shards and replicas | Each answer holds across the generations. Deadlines are not judged |

@@ -1,7 +1,7 @@
 //! Choosing whom a fault hits.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quayside_cluster::Address;
@@ -46,6 +46,7 @@ pub fn choose(
     let nodes = |victim: &Victim| Vec::from_iter(victim.iter().filter_map(node_of));
     let in_handoff = |victim: &Victim| nodes(victim).iter().any(|node| involved.contains(node));
     let is_of_disks = matches!(fault.harm, Harm::Wipe | Harm::Rewind | Harm::Full);
+    let is_of_sims = matches!(fault.target, Target::Sim | Target::SimMachine);
     // A fault that hits an idle node, one that is out already, or a disk that is not there, would show nothing.
     victims.sort_by_cached_key(|victim| {
         let in_play = !victim.iter().all(|&part| is_out(part));
@@ -53,10 +54,10 @@ pub fn choose(
         let has_disk = is_of_disks && victim.iter().any(|part| part.has_disk());
         let load: Duration = victim.iter().map(|part| state(part).cpu_lately).sum();
         let load = (fault.pick == Pick::Busiest).then_some(load);
-        Reverse((in_play, in_handoff(victim), has_disk, owns && fault.target == Target::Sim, load))
+        Reverse((in_play, in_handoff(victim), has_disk, owns && is_of_sims, load))
     });
     victims.truncate(fault.count as usize);
-    let must_be_involved = fault.in_handoff && matches!(fault.target, Target::Sim | Target::Machine);
+    let must_be_involved = fault.in_handoff && (is_of_sims || fault.target == Target::Machine);
     victims.first().is_some_and(|first| !must_be_involved || in_handoff(first)).then_some(victims)
 }
 
@@ -70,6 +71,11 @@ fn candidates(target: Target, config: &Config, parts: &BTreeMap<Address, PartSta
     };
     let each =
         |is: fn(&Address) -> bool| config.parts.keys().copied().filter(is).map(|part| vec![part]).collect();
+    let machines_of = |target| {
+        let members = candidates(target, config, parts).concat();
+        let machines = BTreeSet::from_iter(members.iter().map(|part| config.parts[part].machine));
+        machines.into_iter().map(|machine| config.parts_on(machine).collect()).collect()
+    };
     match target {
         Target::Sim => each(|part| matches!(part, Address::Sim(_))),
         Target::Gate => each(|part| matches!(part, Address::Gate(_))),
@@ -79,6 +85,9 @@ fn candidates(target: Target, config: &Config, parts: &BTreeMap<Address, PartSta
         Target::Machine => {
             config.machines().into_iter().map(|machine| config.parts_on(machine).collect()).collect()
         }
+        Target::LogMachine => machines_of(Target::LogLeader),
+        Target::SimMachine => machines_of(Target::Sim),
+        Target::GateMachine => machines_of(Target::Gate),
         Target::Zone => config.zones().into_iter().map(|zone| config.parts_in(zone).collect()).collect(),
         Target::All => each(|_| true),
     }

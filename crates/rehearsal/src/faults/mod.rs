@@ -216,7 +216,7 @@ impl FaultInjector {
 fn copy_disks(target: Target, index: usize, stage: &Stage) -> Copies {
     let may_be_hit = |part: &Address| match part {
         Address::Log(..) => !matches!(target, Target::Sim | Target::Gate | Target::Director),
-        _ => part.has_disk() && matches!(target, Target::Machine | Target::Zone | Target::All),
+        _ => part.has_disk() && !target.is_of_one_kind(),
     };
     let disks = stage.ours.iter().copied().filter(may_be_hit).map(|part| stage.launcher.home.disk(part));
     Copies::begin(disks.collect(), stage.sabotage_folder.join(format!("copies-{index}")))

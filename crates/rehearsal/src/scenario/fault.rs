@@ -116,6 +116,11 @@ pub enum Target {
     All,
     /// Every process of one failure zone. Each zone has its turn.
     Zone,
+    /// Every process of a machine on which a shard's leader runs.
+    LogMachine,
+    /// The same for a sim node, and for a gate.
+    SimMachine,
+    GateMachine,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -200,13 +205,16 @@ impl Harm {
 }
 
 impl Target {
-    const EVERY: [Target; 8] = [
+    const EVERY: [Target; 11] = [
         Target::Sim,
         Target::Gate,
         Target::Log,
         Target::LogLeader,
         Target::Director,
         Target::Machine,
+        Target::LogMachine,
+        Target::SimMachine,
+        Target::GateMachine,
         Target::Zone,
         Target::All,
     ];
@@ -220,9 +228,17 @@ impl Target {
             Target::LogLeader => "log-leader",
             Target::Director => "director",
             Target::Machine => "machine",
+            Target::LogMachine => "log-machine",
+            Target::SimMachine => "sim-machine",
+            Target::GateMachine => "gate-machine",
             Target::Zone => "zone",
             Target::All => "all",
         }
+    }
+
+    /// Whether it is of one kind of part, and not of all that run in some place.
+    pub fn is_of_one_kind(self) -> bool {
+        matches!(self, Target::Sim | Target::Gate | Target::Log | Target::LogLeader | Target::Director)
     }
 }
 

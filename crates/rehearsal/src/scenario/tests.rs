@@ -77,3 +77,15 @@ fn a_fault_repeats_until_its_last_time_or_the_end() {
     assert_eq!(times("every_s = 8\nuntil_s = 26"), [10, 18, 26]);
     assert_eq!(times("every_s = 25"), [10, 35]);
 }
+
+#[test]
+fn every_variant_of_the_peak_has_the_whole_of_its_script() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
+    let script = |name: &str| {
+        let text = std::fs::read_to_string(folder.join(format!("{name}.toml"))).unwrap();
+        text.split_once(&format!("name = \"{name}\"\n")).unwrap().1.to_owned()
+    };
+    for name in ["peak-losses", "peak-zone", "peak-poses", "peak-power-cut"] {
+        assert!(script(name).starts_with(&script("peak")), "{name}");
+    }
+}

@@ -5,7 +5,7 @@ A page with no review has had none yet. [Known issues](../../docs/known-issues.m
 
 ## Open bugs and their tests
 
-There is a row for each line under [Bugs](../../docs/known-issues.md#bugs). Each test asserts the right behaviour, and is expected to fail: `cargo test -p quayside-CRATE NAME`.
+There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each test asserts the right behaviour, and is expected to fail: `cargo test -p quayside-CRATE NAME`.
 
 | The line | Crate | Test |
 |---|---|---|

@@ -158,3 +158,56 @@ With `--broadcast` it writes the cut into the index, and then deletes. Archives 
 
 Finality has not been timed with and without a broadcast: `broadcast = true` in a scenario is for that. The simulator does not run the writer. Its logic has tests of its own, and real processes are killed under it, seven times in a test and three of those all at once.
 `replay --broadcast` uses one core, though reels are independent. The fine bytes could be a file of their own, which a distant camera would not fetch.
+
+## The details, as built
+
+The manual gives only what a user needs of this. These are the full rules, with their corner cases.
+
+**Turning it on** ([the manual](../docs/broadcast.md))
+
+It is off unless the cluster's file names a place. Add this at the top of your `cluster.toml`, and run `change`. Or add it on each archive's machine too, and restart the archives one at a time:
+
+```toml
+broadcast = { to = "s3://bucket/tonight" }   # or a folder. Optional: topics = ["jump", "lights", "song"]
+```
+
+```sh
+quayside watch-page --config show/cluster.toml   # puts the page and the scenery there too
+```
+
+Then serve that place, and send viewers to its `watch/index.html`. Quayside sets no permissions, so nothing is public until you serve it.
+
+- A bucket is reached as history's is. With a folder, each archive's machine has a whole copy with the same bytes: run `watch-page` on those that you serve.
+- A place that holds the history, the keys, or the cluster folder's `parts`, `machines` or `logs` is refused.
+- It begins at a multiple of 300 ticks, up to about 12 s after most archives have started with it, and shows nothing earlier.
+- **To switch it off,** take it out of the file, where `up` rewrites it as a `[broadcast]` table, and restart *every* archive, as `change` does. It is off as soon as the first has restarted and reached the log, whatever the others do. The break then begins at the last checkpoint before that, so a cluster that is started without it shows nothing of that run. The time until you put it back is never published there, even by `replay`, or by an archive that was down. The same goes for a time in which `to` named another place.
+- It goes on through `upgrade` and `change`, but needs an empty place after an upgrade that asks for `claim`. `restore` writes a new cluster's file, so add the line again. Without `--take-over`, or on several machines, that is a copy, which needs an empty place.
+- Cache `clips/` and `venues/` for ever: a name there never has other contents, whichever world is broadcast. Serve `index.json` with `Cache-Control: max-age=0, s-maxage=1`. That second is added to the delay, and without `max-age=0` each viewer's polls pass your caches by. Files in a bucket carry these headers.
+- The page asks only for files that the index lists. If one is not found it asks again with a query, so let your cache tell addresses apart by their queries, or keep no 404.
+- **For those who wait at the doors,** have your login service add `"broadcast": "https://cdn.example.com/tonight/watch/index.html"` to its admission. The venue's page shows that until they are let in.
+
+**To go off air,** give a cue. While it holds there are no clips, and `replay` makes none either:
+
+```sh
+quayside operate --config show/cluster.toml cue operator.off-air             # from now on
+quayside operate --config show/cluster.toml cue operator.off-air --for-s 0   # back on air, in two seconds
+```
+
+No clip has the tick in which the log took that call, or a later one. A cue that names its tick, or is in a set list, takes the show off air at its own tick.
+The call acts at once, but is confirmed only when the store has it, in about 3 s, so that no `restore` undoes it. If the store has not taken it after 8 s, the answer is that it is
+in force, but not confirmed. Should you then have to restore, give the cue again before you put the broadcast into the restored cluster's file.
+
+**Faults** ([the manual](../docs/broadcast.md))
+
+Each archive steps the whole venue from the log, on threads that no tick waits for, and makes every file. A clip is published only once its digest matches the one that the cluster announced.
+Files are a pure function of the log, so any archive's copy will do, and none is ever replaced.
+
+| If | Then |
+|---|---|
+| an archive dies | The others go on, at most 0.3 s later |
+| all archives die, or the place is away | Viewers wait. The missing clips are then made from history, in order |
+| an archive has added nothing for 20 s | `status` exits 1, and says why |
+| an archive is started with a file that lacks the broadcast | That switches it off for all, and `status` says so. Restart that archive with it. A spare and `repair` prevent this by asking the running archives |
+| history has lost ticks that it still needs | After a minute it goes on past them, as a new show. It waits for a store that is away, and for a copy that the other archives are filling |
+| the place is on a share that is unmounted | It looks emptied, so files are written under the mount point. Once the share is back, its broadcast goes on from where it ended |
+| the place holds another world's broadcast, a copy's, or one with other topics | Nothing is written. Name an empty place |

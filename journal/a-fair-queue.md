@@ -96,3 +96,22 @@ Twice the doors opened in the middle of an overload, as the places doubled for t
 
 The log alone, on real processes with stand-ins for gates, let in 125,000 named players in about 8.1 s, the same by way of the queue. That is its limit of 512 in a tick, 15,360 a second.
 It was `log_load` with 31,250 bodies in each of four shards. With real handshakes we have not measured it.
+
+## The details, as built
+
+The manual gives only what a user needs of this. These are the full rules, with their corner cases.
+
+**What holds** ([the manual](../docs/queue.md))
+
+| | |
+|---|---|
+| Order | Nobody gets in before a present player who is waiting, has at least their priority, and came over a second earlier. One comes when one's first hello reaches a gate, even while the control group has no majority. Delay, gate and eagerness count for nothing after that |
+| Priority | A ticket's `priority`, from 0 to 255, goes before all lower ones. A place has that of the ticket with which its player last connected |
+| One place | The log keeps it under the player's id, so it cannot be forged or handed on, and any of their tickets or devices finds it |
+| It lasts | A place outlives a reload, a lost line, a dead gate, an election, a restart of everything and `upgrade`. `restore` keeps only the rate |
+| In an outage | Until the log has a place, the gate keeps the turn, also if it has started during that outage. It tells its partners, and gives the client a signed stub, so the turn outlives that gate and a reload. It is lost only if the gate, its partners and the client all restart. A stub serves only its own player, once, for 10 s or until two minutes after the outage |
+| Absence | A player who is 6 s overdue, or called and not ready within 15 s, is passed over. If they are back within five minutes they have their turn again. Between elections, one player can keep others from free room for 15 s, and then for a twentieth of the time |
+| Free room | The first 8, and one more for every 32 inside, stand ready with their partner gate, and get in with the next tick. Others need two or three round trips from their call |
+| Those who do not queue | They get only room that nobody waits for |
+
+Order comes before speed. So room stays empty while the next player is on their way, or has gone and is not yet overdue: for 3 s after a hang-up, up to 9 s after silence or an election, and 15 s after an outage.

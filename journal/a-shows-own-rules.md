@@ -99,3 +99,62 @@ The clock alone would leave a director compiling for minutes, as a compiler cann
 Letting a module take over only once every part has compiled it would need a round of messages, and would not help a node that restarts. So a part that gets under half a core can still be late for the largest module that is let in.
 
 A review asked whether these limits refuse honest modules. It generated programs of many small games, each with a loop, a match and a cue, and compiled them with `rules/build`. The limit on size came first in both languages: 25 games in Rust (29.5 kB) took 0.20 s of `rules try` in a debug build, and 50 in AssemblyScript (29.5 kB) took 0.34 s. One run of each, at a load of 200.
+
+## The details, as built
+
+The manual gives only what a user needs of this. These are the full rules, with their corner cases.
+
+**Loading and swapping** ([the manual](../docs/rules.md))
+
+`operate rules load FILE`, or `PUT /api/v1/rules`, first tries the module on 200 bodies for two seconds. If it passes it is logged, and takes over 2 s later in the place of any other.
+Memos and the board carry over, and cues that are given meanwhile wait for it. So do the sums that the old module's bodies add in their last three ticks: `isFirst` holds up to the first call whose sums are the new module's own, so one that clears its board then starts clean. `operate rules unload` ends the rules, and forgets memos, the board and which rewards have been given.
+
+Each cue is given once, also across `change`, `upgrade` and `restore`. One that is due within moments of such a stop may reach the rules a few ticks before the tick to which players see it moved.
+Load the rules first. A cue whose topic begins with `rules.` is refused while the venue has none, and from a second or two after they are halted. A performer is told `NotAllowed`.
+The operator's cue is also tried on a recent board, and refused if `show` traps on it. That is not done in the first few seconds after a load.
+What cannot be known then is not refused: a cue is lost to the rules if they are unloaded, are halted or trap when it falls due, and so is one that a set list gives meanwhile. The rules stand still while the venue is empty, and cues wait for them.
+If over 128 would wait, each of the oldest is given at once in an extra call of `show`, whose sums are 0. The venue may have no bodies then.
+
+In a scenario, write `rules = "FILE"`. The report then has `rules`, with the `calls`, `traps`, `events` and `fuel` of all final ticks.
+`quayside rules try` plays a scenario's crowd and cues with no cluster, and says what the module cost and where it first trapped. It also prints the public board's bytes, and counts the events.
+To play your game there, have bots say words and the operator give cues:
+
+```toml
+duration_s = 20
+
+[[crowd]]
+name = "fans"
+count = 200
+spawn = "pit"
+cues = [{ at_s = 10, do = "say", word = 1 }]
+
+[[call]]
+at_s = 6
+do = "cue"
+topic = "rules.hush"
+data = "1"
+```
+
+**Limits** ([the manual](../docs/rules.md))
+
+A module is refused, with the reason and the function at fault, if it has floats, imports, recursion, indirect calls, a start function, or more than one page of memory, 32 KiB or 256 functions.
+So is one that would be slow to compile: with loops over 16 deep, or over 100,000 in the sum of each function's jumps times its local variables, or whose trial takes a director over 1 s of processor time. Smaller functions help.
+So is one that would not do what you meant:
+
+| If it | Then |
+|---|---|
+| Exports a function such as `_initialize`, which takes no arguments, writes memory or a global, and is not called by `body` or `show` | Nothing would call it. Make each global a constant that the compiler can work out, leave out `--exportStart`, and export only those two |
+| Has its stack above address 1,024, as clang does by default | Link with `--stack-first -z stack-size=1024 --global-base=8192` |
+
+It keeps nothing between calls but memos and the board: a global variable starts afresh in each. Bits that do not fit a memo, a badge or the passes are dropped.
+In AssemblyScript, `new`, and an array that is made in a function, bring a start function. Use an array of constants at the top of the file, or lay an `@unmanaged` class over the board with `changetype`.
+Its stack is 1,024 bytes, and its constants, from address 8,192, are read-only. abi.rs has the layout, for other languages.
+
+Work is counted in *fuel*, of which an instruction takes about one. So a module does the same on every machine, however slow.
+
+| If | Then |
+|---|---|
+| A call *traps*: it divides by zero, writes where it may not, or uses over 4,000 fuel (`body`) or 200,000 (`show`) | That call has no effect. If it is `show`, that tick's sums and cue are lost |
+| A tick's bodies use over 1,000 fuel each on average, and 32,000 in all. A trap counts as 4,000 | The module is *halted* until you load one again. The show goes on, memos and the board stay as they are, cues that fall due before that load reach only the players, `status` says `HALTED`, the console warns, and the alert `QuaysideRulesHalted` fires |
+
+The journal has what rules cost in cores.

@@ -106,3 +106,30 @@ The leading director now logs each load while anyone waits. In a new run the doo
 - A crowd that is inside and becomes too much is still late if the final lane is the limit (`lanes_that_have_no_room_make_no_tick_late`), and so is a shard that is suddenly eight times too slow (bug 81).
 - A crush costs more than 1.6 times a crowd that stands apart. Provisional lanes then thin, which leaves the final lane its time.
 - A wave of handshakes on cores that are nearly full still delays those inside. [A fair queue](a-fair-queue.md#knockers) goes on from here.
+
+## The details, as built
+
+The manual gives only what a user needs of this. These are the full rules, with their corner cases.
+
+**Overload** ([the manual](../docs/operating.md))
+
+The leading director reckons how many bodies the venue has *places* for, from the time that gates, sim nodes and shards spend on those who are in, each by itself and all together where they share cores. It goes by the median machine,
+and as if every player made 30 inputs a second. A thread is then full at 90%, which is 67% at ten inputs a second and 56% at none. Newcomers beyond the places wait, so a crowd grows
+at most fourfold in a second. There are always 500 places for every four gates. No gate's load counts for more than the second busiest's, so one stolen gate key cannot close the doors.
+While anyone waits, the leading director logs each load once a second, so you can see what to add.
+
+If they have waited for 1.5 s and no places are coming, or if those inside become too much, the venue declares *overload*.
+Joins are refused with a time to retry, and parts that are short of time send provisional state less often. Final state stays right, and overload ends by itself when the load does.
+
+| Cause | What to add |
+|---|---|
+| Provisional state is not computed in time, and no idle node can help. A heavy lot is first cut smaller, and a slow machine's lots are first moved to others | Sim nodes |
+| A shard is backlogged, so inputs are refused as late at every gate | Shards, with `quayside change --shards` |
+| The sim nodes of most machines spend over 90% of their time on final ticks, or ticks are nearly late because they are behind, and they are not catching up | Sim nodes |
+| No tick becomes final | See `quayside status` for the part that is missing |
+| Most gates are full or strained | Gates |
+| The parts of most computers take nearly all of their cores | Computers |
+
+Neither slow disks nor one slow machine close the doors, unless that machine is the only one that can do its work.
+Gates and sim nodes can be added during a show, and `quayside operate close-doors` holds newcomers back meanwhile.
+Late inputs at a gate that is not busy mean that its players' network is slow.

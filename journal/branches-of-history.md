@@ -120,3 +120,48 @@ A cursor that lies beyond the end of its generation has no segment to be held ag
 2. Read the manifests. `restore` finds the end from `last-stored`, and a prune's cut is still an opening. Manifests list neither checkpoints nor cuts.
 3. Delete `archive/whereabouts.rs`, `archive/links.rs` and the paths in `generation/destination.rs`. Nothing is lost without them, but each spares an operator a question: after moving a whole folder, after a store is rolled back, and after an upgrade of gathered folders.
 4. Bring the server's side of the model's store into the search. Its outboxes, `claim` and `prune` have tests by example only.
+
+## The details, as built
+
+The manual gives only what a user needs of this. These are the full rules, with their corner cases.
+
+**The store has one live cluster** ([the manual](../docs/worlds.md))
+
+A history *forks* when two clusters go on from the same point, such as a trial and its original. Each then stores its own ticks, in a *branch* of the store, and neither can change the other's.
+A *claim* in the store says which branch is live, and that is the one which `restore`, `replay` and `prune` read. Only you can move it across a fork:
+
+```sh
+quayside claim --config FILE               # this running cluster is the real one
+quayside claim --config FILE --branch ID   # this branch is, whether or not its cluster runs
+```
+
+A claim deletes nothing, and another can undo it. `restore` and `replay` read any branch with `--branch ID`. The first branch is named `root`.
+A running cluster that a claim passes over goes on in a new branch. If you then claim its old branch again, the new one becomes live with it.
+If it is opening that branch just then, or has been upgraded since, `restore` refuses until you have run `quayside claim` for it once more.
+After `restore --take-over` the old branch holds the restored world, so to undo that, claim the branch that `status` names.
+
+| A branch is opened by | Until you claim, `restore` and `replay` |
+|---|---|
+| A cluster whose folders are copies, or were moved | `restore` refuses, and lists the branches. So does `replay` until the original has gone on, and then it reads that one's, with a note |
+| A cluster that finds another's ticks in the place of its own, as after a trial in the real folders' place or from snapshots | Refuse, and list the branches. So do `prune` and `upgrade` |
+| A cluster that a claim or `restore --take-over` has passed over | Read the live branch |
+
+Nothing can tell a trial from snapshots from a restart of the original. So until the original has been started too, such a trial's history is the live one.
+The original then stops, as its disks look old, and `status` names the branch to claim. It goes on as soon as you have.
+
+| `status` says | It happens when | Do this |
+|---|---|---|
+| this cluster's history goes to another branch than the live one | this is a trial, its folders were moved or carried, or a restore has taken the store over | If this is the real cluster, run the `quayside claim` that `status` gives. After a restore that has `--branch ID` |
+| the history has forked | two clusters of one name have gone on | Run `quayside claim` for the real one |
+| the store knows of a committed entry that the log lacks | a backup is tried out against a store that has moved on since. The backup does not run | Give the copy an empty store. To go on with the real world, `restore` |
+| claimed by another world | `store` is wrong | Give this cluster a store of its own |
+| the history has a hole | the store has vanished, was rolled back, or has lost a file | Put it back. If it is gone for good, run `quayside claim` |
+| the store takes no history | for 10 s it has failed or not answered: it is away or full, or refuses the credentials | Read the archives' logs |
+| cannot read a file | the file is damaged | Read the archives' logs |
+
+In the last four cases history may wait in the live log, which grows.
+
+**If the store ends before the cluster's history does,** `claim` takes its files for that cluster's past only if a running archive remembers storing the last of them, as each does for six days.
+Otherwise the live branch begins where the cluster is now. If you know that nobody else has added to the store, run it again with `--same-history`.
+
+**With a copy on each machine,** `claim` has every archive claim its own copy, and exits 1 unless all have. To name a branch, or to accept lost files, run it on each archive's machine, with `--branch ID` or `--data DIR`.

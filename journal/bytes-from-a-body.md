@@ -73,3 +73,17 @@ A frame's packet grew from 794 bytes to 1,065.
 - A full house has not been run with streams on real machines. A gate that often stalls leaves its players about 270 kbit/s, and some of those then lack a thirtieth of the crowd.
 - The broadcast is made from history, which has no samples. An archive would have to be sent them, and three archives would not hold the same ones.
 - Fans' words could use the same message and the same relay. They need another choice of listeners than "everyone", a queue in place of the newest, and muting, blocking and a filter.
+
+## The details, as built
+
+The manual gives only what a user needs of this. These are the full rules, with their corner cases.
+
+**How quick it is** ([the manual](../docs/streams.md))
+
+A sample waits for one hop between gates, and for each player's next frame. With four performers at 128 bytes and 15 Hz among 100 fans, 98% came, after 30 ms at the median and 77 ms at p99 beyond both lines' delays.
+That was one run of a debug build on a shared virtual machine that was short of cores.
+
+Among 40,000 bodies in virtual time, a player on the full budget keeps the whole crowd and gets 52 to 57 of the 60 samples a second, on a line that loses 2% (`cargo bench --bench whole_crowd poses`).
+A full house has not been run on real machines. To measure your own, give a scenario's performers this, and read `show` in the report:
+
+    cues = [{ at_s = 2, do = "stream", hz = 15, bytes = 128 }]

@@ -63,3 +63,40 @@ Both missed the guard on the whole crowd. With 1,000, on real disks of a compute
 - We expected the data to be the stop. Up to 16,000 bodies it is the cold start, and for players it is the handshakes.
 - A prepared generation had a schedule that lay 60 s in the past, to make its first leader start a new one. Players who were back within 0.3 s were given it, and the first rehearsal showed final state 62 s old.
   The leader now knows a prepared generation by its state, and the schedule is of the moment of preparing.
+
+## The details, as built
+
+The manual gives only what a user needs of this. These are the full rules, with their corner cases.
+
+**A switch** ([the manual](../docs/changing.md))
+
+| Step | Ticks |
+|---|---|
+| Every machine is sent its file and keys. The new program tries them there, with its privileges and any new ports, and steps a known crowd | run |
+| The store is seen to take every tick so far, which takes about 2 s. The log is copied, and most of the new disks are written | run |
+| Just after a checkpoint, replicas and archives are halted | stand |
+| The command computes the next generation, as `upgrade` does, and each machine syncs the rest of its new disks | stand |
+| The machines of the control replicas vote. From their majority on, there is no way back | stand |
+| Every machine puts the new files in place, and starts all of its parts again | stand |
+
+Players stay in, with the same bodies. Their clients reconnect by themselves, and every input gets one answer: those for ticks that never came are refused as late.
+Bodies stand still until their clients give their intents again, which ours do within 1.5 s. Tick numbers jump by up to 300. All else is kept as by `upgrade`.
+
+`quayside status` gives the last stop and its length in a `STOP` line, and in `last_change` with `--json`. To see what one would cost your show, rehearse it.
+
+**If something fails** ([the manual](../docs/changing.md))
+
+| When | Then |
+|---|---|
+| A step fails before the vote | The old parts go on where they were halted, with no restart |
+| The command is killed, or cut off | After 2 s the machines go back by themselves, unless most had voted already. Run `change` again with the same `--config`: it first brings your file and keys up to date with whatever they did. So do `keys` and `repair`. Until then `upgrade` and `restore` refuse a file for several hosts, and say how to settle it by hand. If you have edited one meanwhile, that is kept as `NAME.edited`, and the command says so and stops |
+| The command ends while it restarts parts | The rest keep their old settings. Run `change` again: it restarts only those |
+| Your own disk is full after the vote | The cluster has been changed. Make room, and run `change` again |
+| The switch is not decided within `--longest-stop-s` (10) | They go back |
+| A machine with a replica or an archive dies or hangs before its new disks are synced | They go back, and the show goes on without it |
+| It dies later | They switch, and the show goes on without it. The command names it, and exits 1. It switches when it starts. If another machine restarts within 10 s, the venue waits until then. So it does if another voter gives up, and the vote splits |
+| The store fails after it was checked | The switch goes on. The last seconds before it wait in the archives' outboxes |
+| `status` says that the log stays halted | A machine cannot learn the outcome. Start those that had the control replicas. Never delete `DATA/change` |
+| The new generation does not run | Mend it as any stopped venue. Do not put the old disks back: it may have accepted inputs |
+
+The old disks stay in `DATA/parts.generation-N`. Delete them once `status` is well.

@@ -81,3 +81,20 @@ so it now adds a third of the performers to each frame. Friends would need the p
 In a simulated concert whose gate is killed, players went 1.4 s without a performer before, and now under 200 ms. In `touring.toml` on real processes (1b6405b, one run), 100% of players saw a performer in the worst second, with nothing excused. That run failed on other counts: after the gate's kill, 24 final ticks reached a player late, and two other guards were missed.
 
 The simulator's check of the set list had never been seen to fail. It catches each of three planted bugs: an item that ends a tick early, a resumed song that starts from its beginning, and a pause that is ignored.
+
+## The details, as built
+
+The manual gives only what a user needs of this. These are the full rules, with their corner cases.
+
+**After a restore** ([the manual](../docs/cues.md))
+
+A `restore` ends every client with `ShownOut`, and the show goes on from some seconds earlier. Make a new client. It knows which cues the player's last one has had, in any SDK, if both are in one run of your program, and that has let in under 256 other players meanwhile.
+A page that reloads in between must keep the bytes of `ended.cuesHad()`, and pass them as the option `cuesHad`. Any other new client is a latecomer.
+If the last client did not end as `ShownOut`, as when your game closed it, the cues that last come as `cue` again, so that you can set the scene. Moments do not.
+
+Each of those cues that the venue sends again comes as `cueMoved`, with its new tick and under the number that it first had. That includes a set list's cues of the lost seconds, which the venue numbers afresh.
+Take from the new client what holds, as a cue that was given by hand in those seconds is lost.
+
+A player whose body was restored also gets the cues that have passed since the restore, within the limits above. A spectator is a latecomer, and so is a player who had joined in the lost seconds.
+
+History has every cue, and the console's replay lists them.

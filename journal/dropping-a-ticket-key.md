@@ -19,3 +19,24 @@ One record on the seat, `Pass`, replaced two special cases: the performer's expi
 
 **Tests.** `a_dropped_key_ends_every_seat_whose_last_ticket_it_has_signed_and_no_other`, and `ticket_keys_are_rotated_while_players_play_and_a_dropped_key_ends_its_sessions` on real processes.
 Those in the queue were already checked again, which `a_dropped_key_ends_the_wait_of_one_who_is_in_the_queue` now holds.
+
+## The details, as built
+
+The manual gives only what a user needs of this. These are the full rules, with their corner cases.
+
+**Renewing** ([the manual](../docs/tickets.md))
+
+A ticket is shown again at every reconnection. Either let it outlast the show, or give the client a `renew` function (`Client::join_renewing` in Rust).
+
+- The client calls it a minute or two before the ticket expires, when a gate refuses the ticket, and when a gate cannot be reached.
+- It reckons the expiry by the venue's clock and by the player's, and heeds the sooner that is still to come. So one of them may be wrong.
+- If `renew` gives the same ticket back, as a cache may, it is called again, ever more often, until that ticket expires. Once it has been refused, `renew` is called ever less often, and at least every 16 s or so.
+- When a gate dies, expect a request from each of its players. Retries back off to one every 16 to 32 s.
+- The C library cannot see that a game's request has failed, and asks again only after 10 s, and then every 20. So repeat a failed request yourself: an answer is used at once, however late.
+- The session ends if three new tickets in a row are refused, or if one that was refused is not replaced within five minutes. A join or a leave waits 10 s for that.
+- A renewal gives no new role: join again for that. One that takes away `performer`, or is to or from `spectator`, ends the session as `ShownOut`: the client reconnects at once to show it.
+  Their body then leaves, and their place is held for 30 s, so they can join again also in a venue that is full or closed.
+- The client shows each new ticket to its gates, and goes on with no break.
+- A performer plays only while their ticket is good. One who shows no new one is closed as `BadTicket` at `exp`, and its body stays for 90 s, idle.
+  So a short ticket bounds how long a tampered client keeps the stage, and a long one lets the band play through an outage of your service.
+- To take the stage from a performer at once, remove them. Their old ticket is good until it expires.

@@ -70,3 +70,28 @@ Two copies were compared at the last segment that both have. An empty venue stor
 But each segment says which file it follows, and that the ticks between were idle. So wherever one copy's segment comes next after the other's file, that must be the very file that it names. It costs two reads for each such place.
 
 A trial that began at the real store's very end has not parted from it by any file. The two look like a lost cluster's store and that of the world which was restored from it, and are read as one. No real tick is lost by that.
+
+## The details, as built
+
+The manual gives only what a user needs of this. These are the full rules, with their corner cases.
+
+**Several copies** ([the manual](../docs/worlds.md))
+
+```sh
+quayside restore --store machine0/history --store machine1/history --store s3://backups/show --data show
+```
+
+Each file is read from whichever copy has it sound, and one of the newest segments also from its double. `--take-over` adds to the first store what that lacks.
+Copies of different worlds are refused, and so are copies whose files show that their histories have parted, such as a store and a trial that was restored from its backup.
+A trial that began at the very end of the other store, and has gone on alone, looks like a copy that is ahead. So do not name a trial's store.
+
+With a copy on each machine, `restore` needs **all three**. Any of them may be behind, and nothing in it shows that.
+
+| If | `restore` |
+|---|---|
+| A copy of each archive is named | Calls the history whole. A backup stands only for the copy that it was made from. At least two must be as they were when the cluster was lost, or it ends where the newest does |
+| The others are all on this computer, in the folders where their archives kept them | Reads those too, and says so. If a later cluster has claimed one, as a trial in the same folders would, they count as missing. Name them only if that was the real one |
+| The one store is the `history/` of a restored folder that has stored nothing yet | Calls it whole if the lost cluster's archives shared one folder, the new hosts are all loopback addresses, and neither it nor an archive's folder has been moved. Otherwise its parts may have run elsewhere, so the copies count as missing. If they never have, the option loses nothing |
+| Any is missing | Changes nothing, and exits 2. It names each missing copy's archive, host and folder, and the `--accept-loss TICK` with which it goes on without them |
+
+With that option it sets `flaw`, and does not call the history whole. Earlier releases did not note who keeps a copy. Their copies are counted by the `cluster.toml` beside one, or else in the new folder, and with no such file a copy passes for the only one.

@@ -76,3 +76,57 @@ Three machines on loopback, each with a tmpfs of 64 MB, whose floor is 16. 150 b
 The show's stop on wholly full disks was not played again with this rule, which then takes every new segment as before.
 
 Nothing was run at a full house, or on a real disk. A prune reads each segment that it deletes three times, at the lowest priority; its cost at that size is not known.
+
+## The details, as built
+
+The manual gives only what a user needs of this. These are the full rules, with their corner cases.
+
+**Pruning** ([the manual](../docs/archive.md))
+
+```sh
+quayside prune DIR --older-than 30d
+```
+
+`prune` deletes history from the store for good. Nothing else does, unless the cluster's file says so. It cuts at the last sound and whole checkpoint that is old enough, and what is left still replays and restores.
+The cluster need not stop, and a `prune` that is killed can be run again.
+
+- **A backup keeps its own age.** One that is only added to, as by `rsync` without `--delete`, gets the live store's cuts too. `prune` deletes what lies before such a cut only if that is old enough by its own `--older-than`.
+  `replay` begins before the cut if all that leads up to it is there.
+- **A branch that is not live** keeps the history that it goes on from until its own last file is old enough too. Then it is deleted with that.
+- **A broadcast keeps its clips** of those ticks, unless you add `--broadcast PLACE`.
+- It reads each file before it deletes it, and keeps any that is another world's.
+- Ages count by the store's own clock, if this machine's is ahead of that. In a bucket that takes no file they count back from its newest segment.
+- **Do not use a bucket's own expiry rules.** They leave a hole.
+- It needs the right to delete. The archives' credentials do not, unless they are to prune.
+- In doubt it keeps more. History must be old both by the venue's clock and by the files' dates, so a fresh copy of a store is kept longer.
+- In a folder, time for which the cluster was stopped counts only as far as the machine's uptime proves it. After a reboot, add `--trust-clocks` if the clocks were right.
+- On a full store it makes room for itself, by first deleting `reserve/` and the checkpoints before the cut.
+
+**How much is kept** ([the manual](../docs/archive.md))
+
+By default all history is kept, as it cannot be made again. A venue that is to run unwatched needs one of these settings, or both:
+
+```toml
+[history]
+keep_for = "30d"       # init --keep-history 30d: the archives delete what is older
+when_full = "prune"    # init --when-full prune: they delete the oldest when a disk runs short. The default is "wait"
+```
+
+To set them on a running cluster, edit the file and run `quayside change`. That takes no stop.
+
+A disk is *short* when it has under 1 GB free, or under a quarter if it is small. A copy of the history leaves that room to the replicas on its disk for as long as it can.
+
+| | With `"wait"` | With `"prune"` |
+|---|---|---|
+| One copy of three is short | It takes no more, and `status` exits 1. Its machine's replicas go on, and so does the show | Pruning begins before that, when an eighth of the room that history could have is left. Each cut is logged, and `status` has a `WARNING` with its tick |
+| Most copies are short, or a shared folder is | They still take what the log is to drop, as that would take far more room there. When the disks are full **the show stops,** with nothing lost, until you add room or `prune` | The same |
+
+- The archives prune as the command does. Each prunes its own copy, and a shared store is pruned by the archive that writes to it.
+- History outlives `keep_for` by up to a sixteenth of it or an hour, whichever is less, and by the time to the next whole checkpoint. In a folder, time for which the machines were off does not count. In a bucket it does.
+- What is deleted includes the feed's events that nobody has read yet, and the record of calls. A broadcast keeps its clips.
+- `"prune"` heeds no age, so whatever else fills that disk costs history too. It deletes nothing if all of the history would not be enough.
+- A trial from copied folders prunes nothing, nor does any cluster while it is in question which branch is real. But a trial from snapshots passes for the original, and prunes the real store by its own settings. A younger branch keeps the history that it goes on from.
+- `keep_for` must be above 0. To keep everything, leave it out.
+- A copy with a hole can be pruned past it only at another copy's cut. With `"prune"`, a short copy fetches such a cut and all that follows it, if those are fewer files than it has before the cut. It then deletes what lies before.
+  Otherwise it stays short until you add room. So give a new disk room for all that the other copies have.
+- `status` has a `WARNING` for an archive that cannot prune, as in a bucket that lets it delete nothing.

@@ -77,3 +77,45 @@ A check when each part starts would have needed the list of old keys at the gate
 
 `restore` removed its note of unfinished work and then synced, so a kill in that sync left a finished world and a second run that refused. The sync was there because the note holds a key.
 Now the key is wiped and synced first, and the removal is the last act. To keep the note for good was rejected: months later the same command would exit 0 and offer the same folders, whose ticks have been used.
+
+## The details, as built
+
+The manual gives only what a user needs of this. These are the full rules, with their corner cases.
+
+**Lost and damaged files** ([the manual](../docs/worlds.md))
+
+`restore` gives up no tick that it knows to have been stored, unless you tell it to. It knows of ticks from later files, and from the archives' notes of the end.
+
+| If no copy has | `restore` |
+|---|---|
+| A checkpoint | Does without it. A generation's first is computed again from the generation before, unless that was pruned or is of format 1 |
+| A segment, but a later checkpoint is sound | Goes on from that checkpoint, loses nothing, and names the file. `replay` cannot pass such a hole. `upgrade --anew` and then `prune` leave a history that is whole again |
+| A segment, and no later checkpoint is sound | Changes nothing, exits 2, and names the `--accept-loss TICK` with which the world ends just before the damage |
+
+With `--accept-loss` it still restores all that it can, so `--accept-loss 0` accepts any loss. To go back to an earlier tick on purpose, delete the later segments, the later checkpoints and `doubles/`, and give that option.
+
+From the sound files beyond the damage it keeps bans, unbans, removals, stewards, ticket keys, the doors, the queue's rate, the broadcast's switch and a call to go off air, which then holds until you end it.
+It lists those calls, and so does `operate calls`. The feed and `replay --calls` lack them, as their ticks are not part of the world.
+It keeps the same kinds of call from the checkpoint of an upload that was cut short. That upload's ticks were never stored, so they need no option.
+
+**Calls that are undone** ([the manual](../docs/worlds.md))
+
+A call is confirmed once it is in the live log, which is seconds before the store has it. So a restore can undo a confirmed ban, dismissal or change of keys. Only going off air waits for the store.
+`restore` gives the tick and the time after which that may be so, and the last call that it has kept. **Make any later call again.**
+
+It also lists each undone call that it can find: in sound files beyond a loss, and on any control replica's disk that is left.
+It looks for such disks in the `parts/` beside a store's `cluster.toml`, and in each `--old-parts`. It only lists their calls, as one disk does not show that they were confirmed.
+
+**Ticket keys after a restore** ([the manual](../docs/worlds.md))
+
+A folder with new `keys/` accepts only its new ticket key. If the world has ever had another key than its last, or an earlier release began it, that stays so even if you put your own `keys/` there afterwards.
+To accept yours then, run `operate ticket-keys` with your latest `tickets.pub`.
+
+With your own `keys/`, rotated keys are restored too. If history ends before a rotation did:
+
+| `tickets.pub` holds | `restore` |
+|---|---|
+| A key that history does not know | Accepts only that key, and says so |
+| The same, in a world that an earlier release began, or if keys changed after a segment that is lost | Refuses, as the key may have been replaced with no record of that. It says which `--older-key` accepts this one |
+| The newer of two that are in force, or the new key of a rotation that was called off | Refuses, until you add `--older-key keep` or `--older-key drop` |
+| A key that history has put away | Accepts only history's keys. If no call's keys are in force, it refuses until you put the latest key there, or add `--older-key keep` |

@@ -126,3 +126,40 @@ A test failed in about one run of 300 on starved cores. We took it for a race in
 A ticket had been accepted while some of the connection's packets still waited in the strangers' queue. The next try came only with the next acknowledgement, 125 ms later, by when a busy connection's record was over its limit.
 The last of those packets now brings a try. The test is as it first was, and passed 6,000 runs.
 That was half of it: see [the bug's page](bugs/bug-w4-a-takeover-that-never-came.md).
+
+## The details, as built
+
+The manual gives only what a user needs of this. These are the full rules, with their corner cases.
+
+**QUIC at a gate** ([the manual](../docs/connections.md))
+
+WebTransport runs on QUIC. A gate uses the `quinn` library for handshakes, and for everyone who has not yet shown a valid ticket. It then moves the connection to its own,
+much smaller QUIC, which carries only what an open session needs. Clients notice nothing, and there is nothing to configure. Its packets can also go past the kernel.
+
+| Subject | What a gate does |
+|---|---|
+| Ciphers | Its own QUIC has AES-128-GCM. A client that prefers ChaCha20 or AES-256 stays with `quinn`, which works the same and costs more |
+| Keys | It updates them after 200 packets, and then every four million |
+| Acknowledgements | It holds its own for up to 150 ms, to ride with a frame, and asks Firefox to do the same. Chromium cannot be asked |
+| A change of address | It follows at once, and sends little until the new address has answered a challenge |
+| Silence | It closes a connection after 12 s without a packet, or once a packet has gone unacknowledged for 24 s |
+| A breach of QUIC's rules | It closes that connection, with QUIC's error code and a reason |
+
+The transport alone takes about 230 µs of CPU time for each player-second, against 360 with `quinn`. That is for 30 frames out and 20 inputs in, over loopback, on a busy virtual AMD EPYC:
+
+```sh
+cargo run --release -p quayside-transport --example cost -- --players 1500
+```
+
+The journal has the design, and lists where it departs from the RFCs.
+
+**Browsers** ([the manual](../docs/connections.md))
+
+Chromium and Firefox are tested, over both transports. Chromium sends datagrams of at most 1,024 bytes, so the libraries put at most 48 inputs in a packet.
+
+**Safari is untried.** Gates send the WebTransport settings that it is reported to need, among those of drafts 2, 7, 14 and 15. They lack QUIC's `RESET_STREAM_AT`,
+which the later drafts also ask for. A browser that cannot open WebTransport falls back to a WebSocket.
+
+If your page has a Content Security Policy, allow `https://` to the gates in `connect-src`. Chromium backs off sharply after failed WebTransport handshakes,
+so the client first polls `/certificate` until a gate answers. If that is blocked, it redials only once a minute.
+With self-signed certificates the browser hides the result, so a return after a long outage may be slower.

@@ -56,3 +56,69 @@ The price is that a new terrain needs a new world. And blocks still travel in ev
 
 A closed zone is a wall of endless height for the roles that it does not admit, in the same list as the blocks. So nothing new can leak: the test that rushes the stage
 gets surfers onto it without the zone, and nobody with it. Acting reads no ground, so a body carries one bit, set by its last move, that says it is in a calm zone.
+
+## The details, as built
+
+The manual gives only what a user needs of this. These are the full rules, with their corner cases.
+
+**Floors** ([the manual](../docs/venues.md))
+
+Where several surfaces lie over one point, the floors are chosen like this:
+
+1. A surface with less than 1.9 m above it, or inside a closed solid, is out. So a floor may run on under stairs and stages.
+2. Of the rest the lowest is taken, so one stands under a roof.
+3. So is any higher one that can be walked to from under it or from the largest floor, as a balcony with stairs can. In such a scene, railings, lintels and roofs are solid too.
+4. What is left with no floor, or with one too narrow to stand on, is a wall. A platform that is flush with a long, thin wall is still a floor. A wall of no thickness is made 10 cm thick.
+
+**Problems** ([the manual](../docs/venues.md))
+
+Whatever is lost or guessed is printed with its place, and listed under `problems` in the last line:
+
+| Problem | What was done |
+|---|---|
+| A roof, or an overhang with no way up | Nobody stands on it. In a scene with one floor it is only drawn. |
+| An overhang that is too low | Nobody can go under it. |
+| A slope of over 40 degrees; a hole in the floor; a floor more than 30 m from the others | It is a wall. |
+| A gap between walls of under 42 cm | It is left, and the broadest cannot pass. |
+| A crack in a floor of under 15 cm, or between solids of under 4 cm | It is closed. |
+| A tangle: so many crossing faces that exact floors would take minutes | Wherever over four surfaces lie over a point, the floor is sampled about once a metre. |
+| A sealed place: a floor that nobody can walk out of | It is kept. Land no joiners there. |
+| A sealed place whose walls and ceiling have no thickness, and all face in | It is taken for a solid that is inside out. If it is a room, give it a door or thick walls. |
+| A name or a property that looks like a zone's, and is not | It has no effect. |
+| A texture that is missing, or is not PNG, JPEG or WebP | The mesh is drawn in its plain colour. |
+| A file outside the scene's folder | It is baked and not drawn, as scenery is served to anyone. |
+| An unknown extension; a node that moves; points or lines; a mesh with damaged data; a bad zone | It is ignored, or baked as it stands. |
+
+It can guess wrongly: a platform that floats with no way up is taken for a roof, which the list of problems says.
+A stand whose tiers rise by more than 65 cm needs stairs, or to be a closed solid.
+
+**A zone's rules** ([the manual](../docs/venues.md))
+
+Give the node, its mesh or its material the custom properties (glTF's `extras`) `admits`, such as `performer, pass1`, and `calm`.
+Without `admits` a zone is open to all, except that `zone_stage` and its copies, such as `Zone_Stage.001`, admit only performers.
+Children that a converter makes of one object, such as `zone_stage_Oak_0`, are parts of their parent's zone.
+Any other zone takes no rule from a node above it, and a problem says so.
+A zone that stands on an upper floor begins at that floor, and one that is wholly under another floor ends there.
+It may reach down through its floor, as an empty's cube does, if it clears the heads of those below. If it does not, it holds there too, and a problem says so of a zone with a rule that hangs in the air.
+
+**Changing it during a show** ([the manual](../docs/venues.md))
+
+Blocks and zones can change at any time: in the console, with `quayside operate add-barrier`, or through the API. There, `GET /api/v1/venue` gives the venue's
+file and its `version`, and `PUT /api/v1/venue?version=VERSION` takes the changed file. That replaces the whole venue, so it is refused if it is empty, or if leaving out `zones` or `blocks` would change them. It has no `[baked]` table.
+With curl, send it by `--data-binary @FILE`, as `-d` drops line ends.
+
+A block's height counts from 0, not from the floor under it. **The size and the terrain cannot change:** another terrain needs a new world.
+
+**Build what stands still as terrain, and keep blocks for what moves.** The terrain is sent once, but blocks and zones go to every part about twice a second.
+
+**Do not pile them up.** Each block or closed zone within a metre of a body makes it slower to step. A change that would leave more than 16 near one place is refused with status 400,
+and long outlines count extra. The venue that a world opens with is not checked, so a very detailed one can make ticks late.
+
+**Leave the crowd a way out.** Whoever a new block or closed zone lands on shrinks to a speck, is moved out by the shortest straight way, and grows again as there is room.
+
+| If | Then |
+|---|---|
+| A zone has no straight way out | They walk out, climbing any block in their way. Other zones stay closed to them. |
+| The way out ends in a small nook | Those in the nook stay small until they leave it. Once it is full the rest queue inside the zone, and after two seconds may walk out by any way. |
+| They are caught between a zone's edge and a wall | They can slip out through any gap of 5 cm. With no gap at all, only a steward can move them. |
+| After about 30 s they are still in a closed zone, or in a block that a ceiling keeps them from climbing | They are moved, as by a steward, to free ground that they could have walked to. If there is none, they land anywhere that is open to them. |

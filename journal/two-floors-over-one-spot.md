@@ -59,3 +59,34 @@ Players were shown 99.85% of their true final nearest.
 Headcounts for landing at first [had no height](bugs/bug-two-floors-counted-as-one.md).
 
 A gate at first asked the venue that it knew of, so two gates could choose different nearest for the few ticks around the building of a first deck. Each announcement now says, in one byte, whether its tick has ceilings.
+
+## The details, as built
+
+The manual gives only what a user needs of this. These are the full rules, with their corner cases.
+
+**Two floors over one spot** ([the manual](../docs/venues.md))
+
+A block with an `underside` is a deck, and an imported balcony with a way up becomes one. Both numbers count from 0:
+
+```toml
+size = [40, 30]
+blocks = [{ rect = [0, 20, 40, 30], underside = 3.3, height = 3.6 }]
+
+[zones]
+arcade = [0, 20, 40, 30]
+balcony = { rect = [0, 20, 40, 30], heights = [3.6] }
+```
+
+| | |
+|---|---|
+| Passing under | Any body passes under what is 1.85 m above its feet. What is lower is a wall, and so is a step with less than that over it. |
+| Ceilings | Feet rise to 1.94 m below an underside and no further, whatever the body's build or pose. So surfing needs a ceiling of about 4 m. |
+| Joiners | They land on the lowest floor that is open to them, or that their zone's `heights` hold. Each floor has its own room. One who joins beside a friend lands on the friend's floor if their area holds it and it has room within 24 m. An area without `heights` holds every floor. |
+| Contact | Nobody touches, shoves or lifts anyone through a floor, however thin. |
+| The nearest | If any block or slab has an underside, the distance by which a player's neighbours are chosen counts height. Otherwise it is measured on the ground, as a spectator's always is. |
+| `venue floor` | Where there are several, it prints the highest and then all: `{"floor":3.6,"floors":[0.0,3.6]}`. |
+
+balcony.rs models a hall with a balcony, and balcony.toml plays a show in it.
+
+    cargo run -p quayside-import --example balcony venues/balcony.glb
+    quayside venue import venues/balcony.glb --out venues/balcony.venue

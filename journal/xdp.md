@@ -71,3 +71,35 @@ Handshakes stay in the kernel, so that a firewall still decides who can connect.
   The script now puts a queue there, and prints what was lost. The next run lost none, and passed.
 - Before that was found, a show with a gate killed and another paused, on three threads and two queues, accepted 99.874% in the farthest band, three inputs short. Three more such runs passed, and so did one on sockets. We did not see whether the veth was the cause there too.
 - **The first program believed any sender.** The kernel refuses a packet that claims to be from loopback, or from the machine itself. Past it, a player with a ticket could have had the gate send challenges there. The program now leaves those to the kernel.
+
+## The details, as built
+
+The manual gives only what a user needs of this. These are the full rules, with their corner cases.
+
+**How it works** ([the manual](../docs/xdp.md))
+
+- **In.** A small program in the card's driver stamps each packet with the time, and copies it into a ring of the thread that its connection id names. An input's window is judged by that stamp.
+- **Out.** Each thread writes whole Ethernet frames to an AF_XDP socket, in copy mode.
+- **Routes.** The gate asks the kernel for each player's next hop and its hardware address, and follows a change within a quarter of a second. Until it knows, packets go by the socket.
+- **Ending.** The program leaves the interface when the gate's process ends, however it ends.
+
+**What goes round the firewall** ([the manual](../docs/xdp.md))
+
+| Packets | Go |
+|---|---|
+| QUIC's handshakes, WebSockets, and all of the machine's other traffic | Through the kernel, as before. So an address that the machine's firewall blocks cannot connect |
+| Those of a QUIC connection whose handshake is over, in IPv4 and IPv6 | **Past netfilter, `tc`, IPsec and reverse-path filtering,** and `tcpdump` does not see them. A new firewall rule does not cut a player who is in, or stop them moving to a blocked address: ban them |
+| Fragments, packets with IP options or from link-local addresses, and those routed through another interface | Through the kernel |
+| Those that find the gate's ring or the card's queue full | Through the kernel, where more can wait |
+
+A cloud's security groups are outside the machine, and still apply. The privileges let a gate that has been broken into read and forge all of its machine's traffic, so give it a machine of its own.
+
+**What it saves** ([the manual](../docs/xdp.md))
+
+Side by side in one rehearsal on a busy virtual AMD EPYC, a thread that serves players took 21% less CPU time with XDP. On 32 quiet cores, gates with XDP took 4.5 to 4.7 cores for 10,000 players, in three runs:
+
+```sh
+GATES=4 tools/rehearse-over-veth xdp scenarios/ten-thousand.toml runs/xdp --nodes 16 --gate-threads 2
+```
+
+That counts the kernel's delivery to the bots, and not its delivery to the gates. The journal has the method.

@@ -444,6 +444,34 @@ fn a_performer_who_is_demoted_leaves_the_stage_and_may_come_back_as_a_fan_behind
     assert_eq!(rig.resume(fan), Ok(()));
 }
 
+#[test]
+fn a_performer_who_has_put_the_house_over_its_capacity_keeps_no_place_as_a_fan() {
+    let player = PlayerId(70);
+    let [on_stage, as_fan, later] = [1, 2, 3].map(|id| SessionKey { player, id: SessionId(id) });
+    let profile = Profile { role: PlayerRole::Performer, ..Profile::default() };
+    let performers = issuer().issue(&Ticket { profile, ..Ticket::new(player, Area::Anywhere, Time::NEVER) });
+    for is_demoted in [false, true] {
+        let (mut rig, fan) = quiet_venue(1);
+        assert_eq!(rig.join_again(on_stage, &performers, rig.now), None);
+        assert_eq!(rig.witness.history.joined.len(), 2);
+        if is_demoted {
+            let ask = AskEndings { sessions: vec![on_stage], demoted: vec![on_stage] };
+            rig.arrive(vec![(Address::Gate(GateId(0)), rig.leader(Group::Control).unwrap(), ask.into())]);
+            rig.run_for(seconds(1));
+        }
+        rig.join_again(as_fan, &ticket(&issuer(), player), rig.now);
+        rig.run_for(seconds(1));
+        assert_eq!(rig.resume(as_fan), Err(SessionEnd::TurnedAway(Turnaway::Full)));
+        assert_eq!(rig.resume(on_stage), Err(SessionEnd::ShownOut(BodyId(2), Epoch(0))));
+        assert_eq!((rig.witness.history.joined.len(), rig.witness.history.left.len()), (2, 1));
+
+        rig.witness.players.insert(PLAYER, Player::Leaving(fan.body));
+        rig.run_for(seconds(1));
+        assert_eq!(rig.join_again(later, &ticket(&issuer(), player), rig.now), None);
+        assert_eq!(rig.resume(later), Ok(()));
+    }
+}
+
 /// The last roll to name them may be three seconds older than the moment at which their gate lost them.
 #[test]
 fn whoever_is_back_90_s_after_their_gate_lost_them_resumes() {

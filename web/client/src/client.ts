@@ -250,6 +250,7 @@ export class Client {
   /**
    * All that there is to draw at a reading of `performance.now()`: the player's own body first, predicted, and then everyone
    * else. Call it once for each frame. A client keeps no view until the first call, so bodies appear in the frames after that.
+   * It has none once it has closed.
    */
   view(now = performance.now()): LiveView {
     if (!this.#view) {
@@ -703,6 +704,8 @@ export class Client {
     const ending = (this.#closedBy ??= [reason, why, needsRenewal ? this.#renewalFailure : options]);
     this.#stopPump();
     this.#board.hangUp();
+    this.#view?.forget();
+    this.crowd.forget();
     this.#waiters.forEach((waiter) => waiter.fail(new QuaysideError(...ending)));
   }
 }

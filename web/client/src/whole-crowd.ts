@@ -64,11 +64,16 @@ export class WholeCrowd {
   pose = new Uint8Array(0);
   /** As a view's: in eighths of its full radius. Between two showings it is the lesser of their sizes. */
   size = new Uint8Array(0);
-  readonly #core = new CoreObject<CrowdCalls>(call("crowd_new"));
+  #core = new CoreObject<CrowdCalls>(call("crowd_new"));
 
   /** Takes what a client's `crowd` update holds. */
   add(showing: Showing): void {
     this.#core.call("crowd_add", showing);
+  }
+
+  /** Leaves nobody to draw. */
+  forget(): void {
+    [this.count, this.slices, this.#core] = [0, 0, new CoreObject<CrowdCalls>(call("crowd_new"))];
   }
 
   /**

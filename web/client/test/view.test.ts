@@ -125,3 +125,15 @@ test("what is no time, place or venue is refused, and the view goes on as it was
   view.hear({ kind: "left" }, 101);
   expect(view.draw(101, 0).count).toBe(0);
 });
+
+test("a client that has been closed has no bodies in its view", async () => {
+  vi.useFakeTimers();
+  const joining = Client.join(ADMISSION, new Gates(15));
+  await pass(4_000);
+  const client = await joining;
+  client.view().hear({ kind: "venue", venue: HALL }, 0);
+  client.view().hear(standing(Math.floor(client.tick()!) - 5), client.tick()!);
+  expect(client.view().count).toBe(1);
+  client.close();
+  expect(client.view().count).toBe(0);
+});

@@ -342,7 +342,7 @@ impl Client {
         let shared = lock(&self.shared);
         figures.clear();
         let tick = shared.session.crowd_tick(shared.origin.elapsed())?;
-        let crowd = shared.session.crowd()?;
+        let crowd = shared.session.crowd().filter(|_| shared.ending.is_none())?;
         match shared.viewer.started() {
             Some(view) => figures.extend(view.far().figures(tick)),
             None => figures.extend(crowd.at(tick)),
@@ -352,11 +352,14 @@ impl Client {
 
     /// Fills `bodies` with all that there is to draw at a moment, which is now or the time of the next frame: the player's own
     /// body first, predicted, and then everyone else. Returns that moment's tick. Call it once for each frame. A client keeps
-    /// no view until the first call, so bodies appear in the frames after that.
+    /// no view until the first call, so bodies appear in the frames after that. It has none once it has ended.
     pub fn view<Body: From<DrawnBody>>(&self, at: Instant, bodies: &mut Vec<Body>) -> Option<f64> {
-        let Shared { origin, session, viewer, .. } = &mut *lock(&self.shared);
+        let Shared { origin, session, viewer, ending, .. } = &mut *lock(&self.shared);
         bodies.clear();
         let view = viewer.view(session, origin.elapsed());
+        if ending.is_some() {
+            view.forget();
+        }
         let tick = session.fractional_tick(at.saturating_duration_since(*origin))?;
         bodies.extend(view.draw(Moment::of_a_player(tick, session.round_trip())).iter().map(|&it| it.into()));
         Some(tick)

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use quayside_wire::{CannotStream, MAX_PERFORMERS, Sample, Seat, Ticket, Up};
-use quayside_world::{BodyId, PlayerRole, Tick};
+use quayside_wire::{CannotStream, Frame, MAX_PERFORMERS, Sample, Seat, Ticket, Up};
+use quayside_world::{Body, BodyId, PlayerRole, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::{Event, NEVER, Session};
@@ -27,7 +27,7 @@ impl Session {
     /// One goes in each tick at most, and a newer takes the place of one that has yet to.
     pub fn stream(&mut self, now: Duration, bytes: &[u8]) -> Result<(), CannotStream> {
         CannotStream::check_size(bytes)?;
-        let is_allowed = self.is_playing() && Ticket::role_of(&self.ticket) == Some(PlayerRole::Performer);
+        let is_allowed = self.is_playing() && self.is_performer && self.has_a_performers_ticket();
         let known = (self.body().filter(|_| is_allowed), self.schedule(), self.venue_time(now));
         let (Some(body), Some(schedule), Some(time)) = known else { return Err(CannotStream::NotAllowed) };
         let (streams, present) = (self.streams.get_or_insert_default(), schedule.tick_at(time));
@@ -35,6 +35,18 @@ impl Session {
         let due = now + schedule.start_of(tick).since(time);
         streams.own = Some((Sample { body, tick, bytes: bytes.into() }, due));
         Ok(())
+    }
+
+    pub(super) fn has_a_performers_ticket(&self) -> bool {
+        Ticket::role_of(&self.ticket) == Some(PlayerRole::Performer)
+    }
+
+    /// The body may have been made for an earlier ticket than the one that the session had when it was welcomed.
+    pub(super) fn check_role(&mut self, frame: &Frame) {
+        let mut own = frame.scenes().take(1).flat_map(|scene| scene.views());
+        if let Some(view) = own.find(|view| Some(view.body) == self.body()) {
+            self.is_performer = view.pose & Body::PERFORMER != 0;
+        }
     }
 }
 

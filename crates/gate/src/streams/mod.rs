@@ -63,10 +63,12 @@ struct OnAir {
 }
 
 impl Streams {
-    /// Takes a sample from a player's own seat.
+    /// Takes a sample from a player's own seat. One from the future is stamped again: ticks must rise, so it would shut out
+    /// all that followed until its own had come.
     pub fn hear_player(&mut self, now: Time, present: Tick, sample: Sample<&[u8]>, performers: &[Record]) {
-        let sample = sample.owned();
-        if self.hear(now, present, &sample, performers) {
+        let is_timely = is_timely(sample.tick, present);
+        let sample = Sample { tick: sample.tick.min(present.next()), ..sample.owned() };
+        if is_timely && self.hear(now, present, &sample, performers) {
             self.made.push(sample);
         }
     }
@@ -74,8 +76,7 @@ impl Streams {
     /// Returns whether the sample is news. Only those whom everyone is shown have streams, and ticks must rise, so no
     /// sender can draw more than one sample a tick.
     pub fn hear(&mut self, now: Time, present: Tick, sample: &Sample, performers: &[Record]) -> bool {
-        let is_timely = (present - MOST_TICKS_ON_THE_WAY..=present + MAX_LEAD_TICKS).contains(&sample.tick);
-        if !is_timely || !performers.iter().any(|it| it.body() == sample.body) {
+        if !is_timely(sample.tick, present) || !performers.iter().any(|it| it.body() == sample.body) {
             return false;
         }
         self.places.resize_with(MAX_PERFORMERS, || None);
@@ -166,4 +167,8 @@ impl Streams {
         };
         usize::from(self.round.is_multiple_of(one_round_in)) * (BYTES_A_SECOND / TICKS_PER_SECOND) as usize
     }
+}
+
+fn is_timely(stamp: Tick, present: Tick) -> bool {
+    (present - MOST_TICKS_ON_THE_WAY..=present + MAX_LEAD_TICKS).contains(&stamp)
 }

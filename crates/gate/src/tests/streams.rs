@@ -160,6 +160,33 @@ fn a_session_that_streams_too_often_sends_its_newest_in_each_tick_and_a_fans_is_
 }
 
 #[test]
+fn a_sample_that_is_stamped_far_ahead_shuts_out_none_that_follow_it() {
+    let mut rig = concert(1);
+    rig.admit([1, 500]);
+    for (nth, lead) in [28, 0, 0, 0, 0].into_iter().enumerate() {
+        let sample = pose(1, rig.tick() + lead, nth + 1);
+        rig.say(1, Seat(0), Up::Sample(sample.borrowed()));
+        rig.run(ms(100));
+    }
+    assert_eq!(Vec::from_iter(rig.samples(500).iter().map(|it| it.bytes.len())), [1, 2, 3, 4, 5]);
+}
+
+/// The second is what a fan has who is given a performer's ticket just after their hello has left.
+#[test]
+fn a_session_with_a_performers_ticket_and_a_fans_body_is_refused() {
+    let performers = ticket_as(500, PlayerRole::Performer);
+    for first in [ticket_as(500, PlayerRole::Fan), performers.clone()] {
+        let mut rig = concert(1);
+        let mut viewers = [Viewer::with_ticket(&mut rig, 500, &first, Line::default())];
+        watch(&mut rig, &mut viewers, ms(2_000), 1_000);
+        let session = &mut viewers[0].session;
+        session.renew_ticket(&performers);
+        assert!(session.is_playing());
+        assert_eq!(session.stream(rig.now.since(SCHEDULE.starts), &[1]), Err(CannotStream::NotAllowed));
+    }
+}
+
+#[test]
 fn streams_give_way_while_a_newcomer_is_sent_the_whole_crowd_and_no_longer() {
     let crowd = Crowd { performers: 4, ..Crowd::scattered(1, 1, &[(9_000, [2.0, 2.0, 50.0, 40.0])]) };
     let mut rig = Rig::new(crowd, 2);

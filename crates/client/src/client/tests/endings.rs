@@ -4,12 +4,14 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::task::{Context, Poll, Wake, Waker};
+use std::time::Instant;
 
-use quayside_wire::{Answer, Close, Down, Purpose, Reason, Stamped, Standing, Up};
+use quayside_wire::{Answer, Close, Down, Purpose, Reason, Size, Stamped, Standing, Tier, Up, View};
 use quayside_world::{BodyId, Intent, Tick};
 
 use super::gate::{pong, serve, welcome};
-use crate::{Admission, CannotAct, Client, Error};
+use crate::client::driver::{Shared, lock};
+use crate::{Admission, CannotAct, Client, DrawnBody, Error};
 
 #[test]
 fn a_welcome_and_a_close_in_one_packet_end_only_the_session() {
@@ -29,6 +31,47 @@ fn a_welcome_and_a_close_in_one_packet_end_only_the_session() {
         },
     );
     assert!(matches!(joined, Some(Error::Ended { reason: Reason::Replaced, .. })), "{joined:?}");
+}
+
+#[test]
+fn a_client_whose_ticket_is_refused_has_no_bodies_left_in_its_view() {
+    let counts = serve(
+        async |gates, trust| {
+            let mut client = Client::join(&gates, &trust, "ticket").await.unwrap();
+            let count = |client: &Client| {
+                let mut bodies = Vec::<DrawnBody>::new();
+                client.view(Instant::now(), &mut bodies);
+                bodies.len()
+            };
+            {
+                let Shared { origin, session, viewer, .. } = &mut *lock(&client.shared);
+                let (now, tick) =
+                    (session.fractional_tick(origin.elapsed()).unwrap(), session.tick(origin.elapsed()));
+                let view = View { body: BodyId(1), x: 0, y: 0, z: 0, facing: 0, pose: 0 };
+                let own = Tier::Own { last_input: Default::default() };
+                viewer.view(session, origin.elapsed()).see(now, tick.unwrap(), own, [(view, Size::GROWN)]);
+            }
+            let before = count(&client);
+            drop(client.act(Intent::default()));
+            while client.next().await.is_ok() {}
+            [before, count(&client)]
+        },
+        {
+            let mut seated = 0;
+            move |message| match message {
+                Up::Hello { attempt, .. } => {
+                    seated = attempt;
+                    vec![welcome(attempt)]
+                }
+                Up::Ping { echo } => vec![pong(echo)],
+                Up::Inputs { .. } => {
+                    vec![Down::Close(Close { attempt: seated, reason: Reason::BadTicket, why: "" })]
+                }
+                _ => Vec::new(),
+            }
+        },
+    );
+    assert_eq!(counts, [1, 0]);
 }
 
 /// The network thread runs it, as it hands over an answer.

@@ -49,11 +49,19 @@ impl FromStr for LoginId {
 }
 
 /// For people to read and to copy, so it is written as it is. Only an id with something that could rewrite a terminal,
-/// or cannot be seen, is escaped, and that one is put in quotes.
+/// or cannot be seen, is escaped, in the quotes from which a shell reads the id itself back.
 impl fmt::Display for LoginId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let rest = self.0.replace(['\\', '\'', '"'], "_");
-        if rest.trim().escape_debug().eq(rest.chars()) { f.pad(&self.0) } else { write!(f, "{:?}", self.0) }
+        if rest.trim().escape_debug().eq(rest.chars()) {
+            return f.pad(&self.0);
+        }
+        let escape = |it: char| match it {
+            '"' => it.to_string(),
+            _ if it.escape_debug().len() == 1 => it.to_string(),
+            _ => it.to_string().as_bytes().escape_ascii().to_string(),
+        };
+        f.pad(&format!("$'{}'", String::from_iter(self.0.chars().map(escape))))
     }
 }
 
@@ -185,8 +193,17 @@ mod tests {
         }
         assert_eq!(
             ["CORP\nick", "ada ", "a\u{202e}b", "\x1b[2J"].map(shown),
-            [r#""CORP\nick""#, r#""ada ""#, r#""a\u{202e}b""#, r#""\u{1b}[2J""#]
+            [r"$'CORP\nick'", "$'ada '", r"$'a\xe2\x80\xaeb'", r"$'\x1b[2J'"]
         );
+    }
+
+    #[test]
+    fn a_shell_reads_an_escaped_id_back_as_the_id_itself() {
+        for id in ["ada\n", " o'brien", "CORP\\nick\t", "é\u{200b}1 \"$HOME\"", "\x1bad"] {
+            let line = format!("printf %s {}", id.parse::<LoginId>().unwrap());
+            let read = std::process::Command::new("bash").args(["-c", &line]).output().unwrap();
+            assert_eq!(read.stdout, id.as_bytes(), "{line}");
+        }
     }
 
     /// Bans are stored by number.

@@ -61,7 +61,7 @@ Files are counted, not bytes, as offers have no sizes. They come before the old 
 **A wrong guess:** that fetching the cut was enough. The pruner asks for just the room that it wants. If that ended between the hole and the cut, it deleted nothing, and reported no trouble. It now goes on to the cut.
 
 The fetch is tested in virtual time, and the prune on a tmpfs. The two have not been played together on real processes.
-`a_copy_with_a_hole_is_pruned_beyond_it_with_no_other_copys_cut` is expected to fail.
+The whole cure [was built later](bugs/bug-a-prune-stops-at-a-hole.md).
 
 ## Measured
 

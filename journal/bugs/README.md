@@ -54,8 +54,6 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 | The last ticks before a switch are never sent | `-p quayside` | `the_last_final_ticks_can_be_asked_for_after_a_switch` |
 | A switch's vote can split | `server` | `two_voters_decide_without_a_dead_third_though_one_has_given_up_by_itself` |
 | A ticket's seats, and a stolen gate key | `log` | `one_ticket_is_given_no_more_than_six_seats_before_the_roll`. **None** for the key |
-| A short copy with a hole cannot prune past it | `server` | `a_copy_with_a_hole_is_pruned_beyond_it_with_no_other_copys_cut` |
-| Pruned history stays in `doubles/` | `server` | `a_double_whose_archive_is_killed_before_it_has_looked_for_a_cut_keeps_nothing_that_a_prune_has_deleted` |
 
 Some aims and limits have such a test too:
 
@@ -506,3 +504,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [A leave that joined, renewals that lagged, and names that were looked up once](bug-sdk-leaves-renewals-and-names.md)
 - [A ticket that a cache gave back ended the session](bug-a-cached-ticket-ends-the-session.md)
 - [An upgraded cluster forked its history from itself](bug-an-upgrade-forks-from-itself.md): files were left in an old outbox
+- [A prune could not pass a hole](bug-a-prune-stops-at-a-hole.md)
+- [A performer kept their place in a full house as a fan](bug-a-performer-returns-as-a-fan.md)
+- [Samples that went nowhere, and bodies that outlived their client](bug-samples-that-went-nowhere.md)
+- [An id that was copied from `operate` named another player](bug-an-escaped-id-was-another.md)

@@ -14,5 +14,6 @@
 
 **Cost.** One more listing of `openings/` for each upload.
 
-**Still open.** If the archive is killed between the two steps, the double stays until its turn comes again, or the next prune.
-`a_double_whose_archive_is_killed_before_it_has_looked_for_a_cut_keeps_nothing_that_a_prune_has_deleted` is expected to fail.
+**If the archive is killed between the two steps,** the double stayed until its turn came again, or the next prune. Now an archive also reads the doubles once after it has started, if the store has a cut, and empties those that lie before it.
+That costs up to eleven reads. Doing so at every cut was rejected, as `prune` has just done the same.
+The test is `a_double_whose_archive_is_killed_before_it_has_looked_for_a_cut_keeps_nothing_that_a_prune_has_deleted`.

@@ -140,6 +140,17 @@ impl History {
         Ok(Stretch { end: Some(end), ..stretch })
     }
 
+    /// The tick of the latest of these openings that is a prune's.
+    pub(super) fn last_cut(&self, openings: &[(Tick, u64)]) -> Result<Option<Tick>, HistoryError> {
+        for &(tick, _) in openings.iter().rev() {
+            let opening = unless_lost(self.read(Kind::Opening, tick, |file| file.opening()))?;
+            if opening.is_some_and(|it| it.pruned.is_some()) {
+                return Ok(Some(tick));
+            }
+        }
+        Ok(None)
+    }
+
     /// That of the latest generation. It needs no file of an earlier one.
     pub fn last_stretch(&self) -> Result<Stretch, HistoryError> {
         let stored = Arc::<[Tick]>::from_iter(self.segments()?.into_iter().map(|(tick, _)| tick));

@@ -26,6 +26,8 @@ pub(super) struct Doubler {
     newest: Tick,
     /// Those that it has written since it last looked for a cut.
     written: Vec<Tick>,
+    /// Whether it has seen to those that an archive which was killed before it had looked may have left.
+    has_swept: bool,
     has_failed: bool,
 }
 
@@ -62,6 +64,10 @@ impl Doubler {
                 history.wait(history.put_with(&name_of(tick), &[], PutMode::Overwrite.into()))?;
             }
             self.written.clear();
+        }
+        if !self.has_swept {
+            history.empty_pruned_doubles()?;
+            self.has_swept = true;
         }
         Ok(())
     }
@@ -130,6 +136,17 @@ impl History {
         Ok(())
     }
 
+    /// For an archive, which may have no right to delete.
+    fn empty_pruned_doubles(&self) -> Result<(), HistoryError> {
+        let Some(cut) = self.last_cut(&self.ticks(Kind::Opening)?)? else { return Ok(()) };
+        for name in self.names_of_doubles()? {
+            if self.double(&name)?.is_some_and(|double| double.tick <= cut) {
+                self.wait(self.put_with(&name, &[], PutMode::Overwrite.into()))?;
+            }
+        }
+        Ok(())
+    }
+
     fn names_of_doubles(&self) -> Result<Vec<String>, HistoryError> {
         Ok(self.wait(self.list(FOLDER, ""))?.iter().map(|(_, file)| file.location.to_string()).collect())
     }
@@ -183,7 +200,7 @@ impl History {
     }
 
     /// The name and the link of the file that a segment follows. None if the segment is lost or damaged.
-    pub(super) fn predecessor_of(&self, segment: Tick) -> Result<Option<(Tick, Link)>, HistoryError> {
+    pub(crate) fn predecessor_of(&self, segment: Tick) -> Result<Option<(Tick, Link)>, HistoryError> {
         let read = unless_lost(self.read(Kind::Segment, segment, Unpacked::segment))?;
         Ok(read.map(|(link, idle, _)| (idle.map_or(segment - SEGMENT_TICKS, |it| it.after), link)))
     }

@@ -161,13 +161,7 @@ impl OwnCopy {
             catalogue.extend(files.iter().map(|&(tick, _)| FileId { tick, kind }));
         }
         let [segments, _, openings] = listed;
-        for &(tick, _) in openings.iter().rev() {
-            let opening = unless_lost(history.read(Kind::Opening, tick, Unpacked::opening))?;
-            if opening.is_some_and(|it| it.pruned.is_some()) {
-                catalogue.cut = tick;
-                break;
-            }
-        }
+        catalogue.cut = history.last_cut(&openings)?.unwrap_or_default();
         (self.catalogue, self.openings, self.unbroken) = (catalogue.into(), Some(openings), None);
         Ok(segments.into_iter().map(|(tick, _)| tick).collect())
     }

@@ -133,7 +133,7 @@ impl Rounds {
         let Some(&(last, _)) = oldest.last() else { return Ok(()) };
         let mut pruned = prune_through(history, last)?;
         if pruned.files == 0 {
-            // No cut can be made beyond a hole, but the copy may have taken one from another.
+            // What lies before a cut that the copy has taken from another may have holes, and is not cut again.
             let (whole, _) = history.readable_stretches()?;
             if whole[0].begins_at_a_cut() && whole[0].start.0 > last {
                 pruned = prune_through(history, whole[0].start.0)?;

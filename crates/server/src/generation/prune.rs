@@ -6,15 +6,15 @@
 
 use std::time::Duration;
 
-use quayside_cluster::protocol::history::Link;
 use quayside_cluster::protocol::lineage::WorldId;
-use quayside_wire::Time;
+use quayside_wire::{Schedule, Time};
 use quayside_world::Tick;
 
 use super::answers;
 use super::dates::{clocks_leapt_by, first_unproven, first_young};
 use super::origin::origin;
 use super::register::Register;
+use super::runs::Run;
 use crate::archive::{
     BranchId, Cut, History, HistoryError, Kind, Opening, StoredFile, Stretch, Uptime, unless_lost,
 };
@@ -110,15 +110,18 @@ fn prune_before(
     }
     let mut begins_after = stretches[0].start.0;
     for stretch in stretches.iter().rev().filter(|stretch| stretch.is_replayable()) {
-        let chosen = match choose_cut(history, stretch, before, young) {
+        let chosen = match choose_cut(history, stretch, (before, young), stretch.start.0 >= last_cut) {
             // A prune to a shorter age may have been cut short here.
             Err(error) if error.is_in_the_history() && stretch.start.0 < last_cut => None,
             chosen => chosen?,
         };
-        let Some(tick) = chosen else { continue };
+        let Some((tick, run)) = chosen else { continue };
         let began = origin(history, &stretches[..stretches.partition_point(|it| it.start.0 < tick)])?;
-        let opening =
-            [StoredFile::cut(&stretch.header, &opening_at(history, &stretches, stretch, tick)?, began)];
+        let opening = [StoredFile::cut(
+            &stretch.header,
+            &opening_at(history, &stretches, stretch, (tick, run))?,
+            began,
+        )];
         let cut = || answers::set_aside(history, &stretches, tick).and_then(|()| history.put(&opening));
         match cut() {
             Err(HistoryError::Store(_)) => {
@@ -231,34 +234,59 @@ fn make_room(history: &History, worlds: &[WorldId], cut: Tick) -> Result<Vec<u64
 fn choose_cut(
     history: &History,
     stretch: &Stretch,
-    before: Time,
-    young: Option<Tick>,
-) -> Result<Option<Tick>, HistoryError> {
-    let (mut schedule, mut old, mut kept) =
-        (Register::at_start_of(stretch).schedule, stretch.start.0, Tick::OPENING);
-    for read in history.follow(stretch, stretch.start.0) {
-        for tick_events in read?.0.entries.iter().map(|entry| &entry.tick_events) {
-            schedule = tick_events.schedule.or(schedule);
-            // Never past a tick that is too young, though a wrong clock may date later ones earlier.
-            if old.next() == tick_events.tick
-                && young.is_none_or(|young| tick_events.tick < young)
-                && schedule.is_some_and(|it| it.start_of(tick_events.tick) <= before)
-            {
-                old = tick_events.tick;
+    (before, young): (Time, Option<Tick>),
+    passes_holes: bool,
+) -> Result<Option<(Tick, Run)>, HistoryError> {
+    let is_old = |tick, schedule: Option<Schedule>| {
+        young.is_none_or(|young| tick < young) && schedule.is_some_and(|it| it.start_of(tick) <= before)
+    };
+    let (mut runs, mut old, mut kept) = (vec![Run::first_of(stretch)], stretch.start.0, Tick::OPENING);
+    loop {
+        let run = runs.last_mut().expect("there is always one");
+        let mut schedule = run.register.schedule;
+        let mut read_on = || {
+            for read in history.follow(stretch, run.after) {
+                for tick_events in read?.0.entries.iter().map(|entry| &entry.tick_events) {
+                    (run.last, schedule) = (tick_events.tick, tick_events.schedule.or(schedule));
+                    // Never past a tick that is too young, though a wrong clock may date later ones earlier.
+                    if old.next() == run.last && is_old(run.last, schedule) {
+                        old = run.last;
+                    }
+                    kept = tick_events.announced.last().map_or(kept, |&(tick, _)| tick);
+                }
+                if kept > old {
+                    break;
+                }
             }
-            kept = tick_events.announced.last().map_or(kept, |&(tick, _)| tick);
+            Ok(())
+        };
+        let lost = match read_on() {
+            Ok(()) => break,
+            Err(lost) if passes_holes && is_a_loss(&lost) => lost,
+            Err(error) => return Err(error),
+        };
+        let next = run.next(history, stretch)?.ok_or(lost)?;
+        if old == run.last && is_old(next.after, next.register.schedule) {
+            old = next.after;
         }
-        if kept > old {
-            break;
+        runs.push(next);
+    }
+    for (tick, _) in history.checkpoints()?.into_iter().rev() {
+        if stretch.start.0 < tick
+            && tick <= old.min(kept)
+            && let Some(nth) = runs.iter().position(|run| run.reaches(tick))
+            && !history.is_abridged(tick)?
+            && unless_lost(history.state(stretch, tick))?.is_some()
+        {
+            return Ok(Some((tick, runs.swap_remove(nth))));
         }
     }
-    let candidates = history.checkpoints()?.into_iter().rev().map(|(tick, _)| tick);
-    let candidates = candidates.filter(|&tick| stretch.start.0 < tick && tick <= old.min(kept));
-    let mut read = candidates.map(|tick| match history.is_abridged(tick)? {
-        true => Ok(None),
-        false => unless_lost(history.state(stretch, tick).map(|_| tick)),
-    });
-    read.find_map(Result::transpose).transpose()
+    Ok(None)
+}
+
+/// What follows a fork is not this history, so that is none.
+fn is_a_loss(error: &HistoryError) -> bool {
+    matches!(error, HistoryError::Hole(_)) || matches!(error, HistoryError::Damaged(_, it) if it.is_rot())
 }
 
 fn spans_through(stretches: &[Stretch], tick: Tick) -> Vec<(u32, Tick, Tick)> {
@@ -276,18 +304,9 @@ fn opening_at(
     history: &History,
     stretches: &[Stretch],
     stretch: &Stretch,
-    tick: Tick,
+    (tick, run): (Tick, Run),
 ) -> Result<Opening, HistoryError> {
-    let (mut register, mut link) = (Register::at_start_of(stretch), Link::default());
-    for read in history.follow(stretch, stretch.start.0) {
-        let (segment, its_link) = read?;
-        segment.entries.iter().for_each(|entry| register.follow(&entry.tick_events));
-        link = its_link;
-        if segment.entries.last().is_some_and(|entry| entry.tick_events.tick >= tick) {
-            break;
-        }
-    }
-    let Register { residents, schedule, assignment } = register;
+    let (Register { residents, schedule, assignment }, link) = run.at(history, stretch, tick)?;
     Ok(Opening {
         tick,
         after: (tick, link),

@@ -183,11 +183,49 @@ fn a_short_copy_with_a_hole_makes_room_up_to_the_cut_that_it_has_taken() {
 }
 
 #[test]
-#[should_panic(expected = "cannot cut beyond the hole: Hole")]
 fn a_copy_with_a_hole_is_pruned_beyond_it_with_no_other_copys_cut() {
     let mut hall = Hall::open();
     (0..9).for_each(|_| hall.have_a_visit().unwrap());
     hall.lose(120);
     crate::generation::prune_through(&hall.history, Tick(3000)).expect("cannot cut beyond the hole");
     assert_eq!(hall.read_through().unwrap(), [Tick(3001), hall.world.tick()]);
+}
+
+/// Three visits, a long idle spell and six visits more, and a copy of all that.
+fn hall_and_a_whole_copy() -> (Hall, History) {
+    let (mut hall, whole) = (Hall::open(), History::over(Arc::new(InMemory::new())).unwrap());
+    (0..3).for_each(|_| hall.have_a_visit().unwrap());
+    hall.stand_empty(3000);
+    (0..6).for_each(|_| hall.have_a_visit().unwrap());
+    hall.history.copy_to(&whole, |_, _| true).unwrap();
+    (hall, whole)
+}
+
+#[test]
+fn a_cut_beyond_holes_is_the_one_that_a_whole_copy_makes() {
+    let cases: [(&[u64], u64); 5] =
+        [(&[120], 300), (&[300], 300), (&[360], 300), (&[120, 1260, 1800], 1800), (&[1260, 4860], 5700)];
+    for (lost, cut) in cases {
+        let (hall, whole) = hall_and_a_whole_copy();
+        lost.iter().for_each(|&tick| hall.lose(tick));
+        let openings = [&hall.history, &whole].map(|history| {
+            assert_eq!(crate::generation::prune_through(history, Tick(cut)).unwrap().begins_after, Tick(cut));
+            history.last_stretch().unwrap().opening
+        });
+        assert_eq!(openings[0], openings[1], "{lost:?}");
+        if lost.iter().all(|&tick| tick <= cut) {
+            assert_eq!(hall.read_through().unwrap(), [Tick(cut + 1), hall.world.tick()]);
+        }
+    }
+}
+
+#[test]
+fn a_hole_makes_no_young_history_go() {
+    for (before, cut) in [(800, 600), (1499, 900), (1510, 1500)] {
+        let (hall, _) = hall_and_a_whole_copy();
+        (1020..=1380).step_by(60).for_each(|tick| hall.lose(tick));
+        let (mut hall, before) = (hall, SCHEDULE.start_of(Tick(before)));
+        let _folder = hall.dated(|tick| SCHEDULE.start_of(tick));
+        assert_eq!(prune(&hall.history, before, None).unwrap().begins_after, Tick(cut));
+    }
 }

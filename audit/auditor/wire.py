@@ -104,9 +104,13 @@ def split(packet):
     """Each message's kind and contents."""
     at = 0
     while at < len(packet):
-        kind, _seat, length = struct.unpack_from("<BHH", packet, at)
-        at += 5 + length
-        if at > len(packet) or length > 1145:
+        if packet[at] >= 224:
+            (short,), header = struct.unpack_from(">H", packet, at), 2
+            kind, length = (132, 134, 141, 168)[short >> 11 & 3], short % 2048
+        else:
+            (kind, _seat, length), header = struct.unpack_from("<BHH", packet, at), 5
+        at += header + length
+        if at > len(packet) or header + length > 1150:
             raise ValueError("a message is longer than its packet, or than 1,150 bytes")
         yield kind, packet[at - length : at]
 
@@ -162,9 +166,11 @@ def read_answers(contents):
     while at < len(contents):
         step, at = _step(contents, at)
         number, answer, at = (number + step) % 2**32, contents[at], at + 1
-        if answer > TOO_OLD:
+        if answer >= 128:
+            answer, tick = ACCEPTED, (tick + answer - 128) % 2**64
+        elif answer > TOO_OLD:
             raise ValueError("an unknown answer")
-        if answer == ACCEPTED:
+        elif answer == ACCEPTED:
             step, at = _step(contents, at)
             tick = (tick + step) % 2**64
         entries.append((number, answer, tick if answer == ACCEPTED else None))

@@ -15,6 +15,8 @@ use crate::{
 pub const NO_BODY: BodyId = BodyId(0);
 /// The most answers in one message, so that it fits a datagram whatever their numbers and ticks are.
 pub const MAX_ANSWERS: usize = 64;
+/// From this up, an answer's code says that it was accepted, and how many ticks after the last such one.
+const ACCEPTED_SOON: u8 = 128;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Down<'a> {
@@ -215,7 +217,7 @@ const CLOSE: u8 = 128;
 const WELCOME: u8 = 129;
 const TURNED_AWAY: u8 = 130;
 const PONG: u8 = 131;
-const ANSWERS: u8 = 132;
+pub(crate) const ANSWERS: u8 = 132;
 const SLOW_DOWN: u8 = 133;
 pub(crate) const FRAME: u8 = 134;
 const LEFT: u8 = 135;
@@ -295,10 +297,16 @@ impl<'a> Down<'a> {
             for &(InputNumber(number), answer) in answers {
                 Step(i64::from(number) - i64::from(last_number)).put(out);
                 last_number = number;
-                out.push(answer_code(answer));
-                if let Answer::Accepted(Tick(tick)) = answer {
-                    Step(tick.wrapping_sub(last_tick) as i64).put(out);
-                    last_tick = tick;
+                let Answer::Accepted(Tick(tick)) = answer else {
+                    out.push(answer_code(answer));
+                    continue;
+                };
+                let later = tick.wrapping_sub(std::mem::replace(&mut last_tick, tick));
+                if later <= u64::from(u8::MAX - ACCEPTED_SOON) {
+                    out.push(ACCEPTED_SOON + later as u8);
+                } else {
+                    out.push(answer_code(answer));
+                    Step(later as i64).put(out);
                 }
             }
         });
@@ -396,6 +404,10 @@ fn answer(from: &mut Reader, number: &mut u32, tick: &mut u64) -> ReadAnswer {
     let answer = match from.get::<u8>()? {
         0 => {
             *tick = tick.wrapping_add_signed(from.get::<Step>()?.0);
+            Answer::Accepted(Tick(*tick))
+        }
+        code @ ACCEPTED_SOON.. => {
+            *tick = tick.wrapping_add((code - ACCEPTED_SOON).into());
             Answer::Accepted(Tick(*tick))
         }
         1 => Answer::Refused(Refusal::Late),

@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Malformed;
 use crate::bytes::{Field, Reader, fields};
+use crate::down::{ANSWERS, CROWD, FRAME};
+use crate::stream::STREAM_DOWN;
 
 /// The protocol's version. A `Hello` starts with it, and a `Close` reads the same, in every version.
 pub const VERSION: u16 = 4;
@@ -11,8 +13,19 @@ pub const VERSION: u16 = 4;
 pub const MAX_DATAGRAM: usize = 1150;
 /// The most that one packet holds on a stream, where the messages of many seats travel together.
 pub const MAX_BATCH: usize = 1 << 16;
-/// A message's kind, seat and length.
+/// A message's kind, seat and length. No header is longer.
 pub const HEADER_BYTES: usize = 5;
+/// These come in nearly every tick, so for seat 0 they have a short header. That is a big-endian u16: the three bits of
+/// [`SHORT`], two for the index here, and the length.
+const SHORT_KINDS: [u8; 4] = [ANSWERS, FRAME, CROWD, STREAM_DOWN];
+/// No kind is as high.
+const SHORT: u8 = 0b1110_0000;
+const SHORT_LENGTH_BITS: u32 = 11;
+
+#[inline]
+fn header_bytes(first: u8) -> usize {
+    if first >= SHORT { 2 } else { HEADER_BYTES }
+}
 
 /// Tells apart the players who share a connection. The client picks it; a player alone takes 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -30,16 +43,28 @@ pub struct Envelope<'a> {
 }
 
 impl<'a> Envelope<'a> {
+    /// What follows its header.
+    #[inline]
+    pub fn payload(self) -> &'a [u8] {
+        &self.bytes[header_bytes(self.bytes[0])..]
+    }
+
     #[inline]
     pub(crate) fn contents(self) -> Reader<'a> {
-        Reader(&self.bytes[HEADER_BYTES..])
+        Reader(self.payload())
     }
 
     #[inline]
     fn first_in(packet: &mut &'a [u8]) -> Result<Envelope<'a>, Malformed> {
         let mut header = Reader(packet);
-        let (kind, seat, length) = (header.get()?, header.get()?, header.get::<u16>()?);
-        let length = HEADER_BYTES + usize::from(length);
+        let first: u8 = header.get()?;
+        let (kind, seat, length) = if first >= SHORT {
+            let short = u16::from_be_bytes([first - SHORT, header.get()?]);
+            (SHORT_KINDS[usize::from(short >> SHORT_LENGTH_BITS)], Seat(0), short % (1 << SHORT_LENGTH_BITS))
+        } else {
+            (first, header.get()?, header.get()?)
+        };
+        let length = header_bytes(first) + usize::from(length);
         if length > MAX_DATAGRAM {
             return Err(Malformed("it is longer than 1,150 bytes"));
         }
@@ -66,14 +91,26 @@ pub(crate) fn enclose(kind: u8, seat: Seat, out: &mut Vec<u8>, write: impl FnOnc
 #[inline]
 pub(crate) fn begin(kind: u8, seat: Seat, out: &mut Vec<u8>) -> usize {
     let start = out.len();
-    kind.put(out);
-    seat.put(out);
-    0u16.put(out);
+    match SHORT_KINDS.iter().position(|&short| short == kind).filter(|_| seat == Seat(0)) {
+        Some(index) => out.extend_from_slice(&[SHORT | (index as u8) << (SHORT_LENGTH_BITS - 8), 0]),
+        None => {
+            kind.put(out);
+            seat.put(out);
+            0u16.put(out);
+        }
+    }
     start
 }
 
 #[inline]
 pub(crate) fn finish(start: usize, out: &mut [u8]) {
-    let length = u16::try_from(out.len() - start - HEADER_BYTES).expect("a message is under 64 KiB");
-    out[start + 3..start + HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
+    let first = out[start];
+    let length = u16::try_from(out.len() - start - header_bytes(first)).expect("a message is under 64 KiB");
+    if first >= SHORT {
+        // A longer one must not change its kind. It is refused as too long, with either header.
+        let [high, low] = length.min((1 << SHORT_LENGTH_BITS) - 1).to_be_bytes();
+        out[start..start + 2].copy_from_slice(&[first | high, low]);
+    } else {
+        out[start + 3..start + HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
+    }
 }

@@ -46,6 +46,8 @@ pub struct Seen {
     pub arrivals: Vec<(Time, usize)>,
     /// In frames, keys, deltas, and bends with the fine layer.
     pub bytes: [usize; 4],
+    /// In whole messages, by their kind.
+    pub bytes_by_kind: BTreeMap<u8, usize>,
     pub grid_runs: usize,
     /// Each with when it came.
     pub samples: Vec<(quayside_wire::Sample, Time)>,
@@ -148,7 +150,7 @@ impl Viewer {
             .flatten()
             .last()
             .filter(|it| matches!(Down::decode(*it), Ok(Some(Down::Crowd(_)))));
-        if let Some(bytes) = crowd.map(|it| it.bytes.len() - 5).filter(|_| self.random.f64() < damage) {
+        if let Some(bytes) = crowd.map(|it| it.payload().len()).filter(|_| self.random.f64() < damage) {
             let at = packet.len() - 1 - self.random.usize(..bytes);
             packet[at] ^= self.random.u8(1..);
         }
@@ -160,6 +162,7 @@ impl Viewer {
     pub fn note_sent(&mut self, at: Time, packet: &[u8]) {
         self.seen.packets.push((at, packet.len() + OVERHEAD));
         for envelope in envelopes(packet).flatten() {
+            *self.seen.bytes_by_kind.entry(envelope.kind).or_default() += envelope.bytes.len();
             match Down::decode(envelope) {
                 Ok(Some(Down::Frame(_))) => self.seen.bytes[0] += envelope.bytes.len(),
                 Ok(Some(Down::Crowd(packet))) => packet.fragments().for_each(|it| {

@@ -212,6 +212,7 @@ pub fn down() -> Examples {
         ("frames that are written against those before them", confirmed_frames()),
         one("ready", Down::Ready),
         one("close", Down::Close(Close { attempt: 1, reason: Reason::BadTicket, why })),
+        ("a short header, which is for seat 0", vec![224, 8, 7, 0, 0, 0, 2, 133, 2, 129]),
         ("an unknown kind is skipped", vec![200, 0, 0, 2, 0, 1, 2, 135, 0, 0, 4, 0, 7, 0, 0, 0]),
     ]
     .into_iter()
@@ -227,6 +228,7 @@ pub fn malformed() -> Examples {
         ("too long for its kind", vec![135, 0, 0, 5, 0, 7, 0, 0, 0, 0]),
         ("part of an input", vec![3, 0, 0, 5, 0, 7, 0, 0, 0, 1]),
         ("an unknown answer", vec![132, 0, 0, 6, 0, 7, 0, 0, 0, 2, 9]),
+        ("a short header that is longer than its packet", vec![224, 7, 7, 0, 0, 0, 2, 133]),
         ("an unknown section", vec![134, 0, 0, 3, 0, 1, 6, 0]),
         ("a frame with no attempt", vec![134, 0, 0, 0, 0]),
         ("a list that is longer than its frame", vec![134, 0, 0, 4, 0, 1, 2, 2, 0]),

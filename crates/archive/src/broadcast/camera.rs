@@ -22,7 +22,7 @@ pub const REEL_TICKS: u64 = HISTORY_CHECKPOINT_EVERY;
 const _: () = assert!(Clip::TICKS == CHECKPOINT_EVERY, "each kept checkpoint confirms a clip");
 
 /// A viewer has no budget, so cells never grow, and a slice is as large as a decoder takes.
-const LIMITS: CrowdLimits = CrowdLimits { delta_bytes: usize::MAX, members: 8192 };
+const LIMITS: CrowdLimits = CrowdLimits { delta_bytes: usize::MAX, members: 8192, thrifty_above: usize::MAX };
 
 /// What becomes of the times in which the operator had switched the broadcast off.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -49,7 +49,8 @@ fn a_lively_district_and_a_calm_one_show_a_body_alike() {
     let (mut scene, west) = (Scene::new(Venue::plaza(), 1), Bounds::from_metres([1.0, 75.0, 60.0, 159.0]));
     scene.fill(west, 1_500, Movement::Mosh { area: west }.into());
     scene.fill(Bounds::from_metres([62.0, 75.0, 199.0, 159.0]), 4_500, Movement::Idle.into());
-    let (mut gate, mut coarser) = (CrowdEncoder::within(CrowdLimits { delta_bytes: 25, members: 100 }), 0);
+    let (mut gate, mut coarser) =
+        (CrowdEncoder::within(CrowdLimits { delta_bytes: 25, members: 100, ..CrowdLimits::default() }), 0);
     for tick in (1..=300).map(Tick) {
         let Some(coded) = gate.encode(tick, step(&mut scene).iter()) else { continue };
         let mut seen = BTreeMap::new();
@@ -60,6 +61,18 @@ fn a_lively_district_and_a_calm_one_show_a_body_alike() {
         }
     }
     assert!(coarser > 100, "{coarser}");
+}
+
+#[test]
+fn only_a_large_crowd_has_thrifty_cells() {
+    let levels = [30_000, 30_030].map(|bodies| {
+        let place = |id: u32| Place::from_metres(f64::from(id % 190), f64::from(id / 190));
+        let everyone = Vec::from_iter((1..=bodies).map(|id| Record::of(&Body::grown(BodyId(id), place(id)))));
+        let mut encoder = CrowdEncoder::default();
+        let last = (1..=90).filter_map(|tick| encoder.encode(Tick(tick), everyone.iter())).last();
+        showing(&last.unwrap(), 0).level
+    });
+    assert_eq!(levels, [Level::USUAL, Level::THRIFTY]);
 }
 
 /// Each body stays for some seconds, and for the first of them is a speck.

@@ -22,12 +22,18 @@ pub struct CrowdLimits {
     pub delta_bytes: usize,
     /// A slice that has more members is sent as districts, of eleven twelfths as many.
     pub members: usize,
+    /// A slice that has more members has cells of at least [`Level::THRIFTY`].
+    pub thrifty_above: usize,
 }
 
 impl Default for CrowdLimits {
     /// A player's line has room for about 850 bytes a tick, and needs some of that to join and to catch up in.
     fn default() -> CrowdLimits {
-        CrowdLimits { delta_bytes: 620, members: 48_000 / SLICES as usize }
+        CrowdLimits {
+            delta_bytes: 620,
+            members: 48_000 / SLICES as usize,
+            thrifty_above: 30_000 / SLICES as usize,
+        }
     }
 }
 
@@ -183,12 +189,13 @@ impl SliceEncoder {
         let showings = before.zip(self.turns[1].taken(2 * SLICES, tick));
         let past = Past { twenty_ticks_ago: earlier[0], showings: showings.map(<[_; 2]>::from) };
         let samples = Vec::from_iter(places.samples().iter().map(|members| members.map(|nth| nth as u32)));
-        let level = level::needed(tick, views, &samples, past, limits.delta_bytes)?;
+        let least = if views.len() > limits.thrifty_above { Level::THRIFTY } else { Level::USUAL };
+        let level = level::needed(tick, views, &samples, past, limits.delta_bytes)?.max(least);
         let far_views =
             Vec::from_iter(views.iter().zip(poses).map(|(&view, poses)| FarView::of(level, view, poses)));
         // Cells that have grown say that there is no room for bends.
         let bends = before
-            .filter(|_| level == Level::USUAL)
+            .filter(|_| level == least)
             .map(|before| Bend::of_each(level, views, [before, earlier[0], earlier[1]]));
 
         let (mut was_there, mut is_there) = (before.map(each_among), each_among(views));

@@ -21,8 +21,10 @@ const SHOVING: u8 = 4;
 pub struct Level(pub u8);
 
 impl Level {
-    /// 62.5 cm, the coarsest at which 99% of bodies are drawn within 45 cm.
+    /// 62.5 cm, at which 99% of bodies are drawn within about 40 cm. The promise is 45.
     pub const USUAL: Level = Level(40);
+    /// 65.6 cm, for a large crowd. That is 1.6 cm further out, and saves a full house 2.6 kbit/s. See `journal/where-a-players-bytes-go.md`.
+    pub const THRIFTY: Level = Level(42);
 
     /// The side in a view's steps.
     #[inline]

@@ -118,7 +118,8 @@ pub fn vectors() -> Value {
 
 /// The tick, the key and the delta of each showing of a district, for one who walks east.
 fn district_pieces() -> Vec<(Tick, [Vec<u8>; 2])> {
-    let (mut encoder, mut held) = (CrowdEncoder::within(CrowdLimits { delta_bytes: 11, members: 20 }), None);
+    let (mut encoder, mut held) =
+        (CrowdEncoder::within(CrowdLimits { delta_bytes: 11, members: 20, ..CrowdLimits::default() }), None);
     let showings = (FIRST - 30..=FIRST + 300).filter_map(|it| encoder.encode(Tick(it), everyone(it).iter()));
     let pieces = |coded: CodedTick| {
         let at = [8_000 + 20 * (coded.tick().0 - FIRST) as u32, 3_000];

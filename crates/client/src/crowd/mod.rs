@@ -34,13 +34,13 @@ pub struct WholeCrowd {
 }
 
 impl WholeCrowd {
-    /// How far in the past to draw, so that a piece which was lost once is still in time.
+    /// How far in the past to draw, so that a piece which was lost once is still in time. From over 300 ms away that would be older than
+    /// is promised. A longer path does allow for more, but it may have become short again before any round trip shows that.
     pub fn delay(round_trip: Duration) -> Duration {
         const PERIOD_FINALITY_AND_QUEUE: Duration = Duration::from_millis(1_600);
         const LONGEST: Duration = Duration::from_millis(2_450);
-        // The round trip has its jitter in it, which is no delay beyond 300 ms.
-        let beyond_300_ms = (round_trip / 2).saturating_sub(Duration::from_millis(360));
-        (PERIOD_FINALITY_AND_QUEUE + round_trip * 3 / 2).min(LONGEST + beyond_300_ms)
+        let if_none_is_lost = PERIOD_FINALITY_AND_QUEUE + round_trip / 2;
+        (if_none_is_lost + round_trip).min(LONGEST).max(if_none_is_lost)
     }
 
     pub fn receive(&mut self, packet: CrowdPacket) {

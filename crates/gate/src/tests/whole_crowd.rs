@@ -523,3 +523,19 @@ fn a_hidden_player_is_sent_next_to_nothing_misses_no_tick_and_has_everything_aga
     let [back] = seen_after(&mut rig, &mut viewers, ms(10_000), ms(1_000));
     assert!(back.shown_share() > 0.99, "{}", back.shown_share());
 }
+
+/// The player cannot know that it has until a packet has come, and their round trips say so later still.
+#[test]
+fn the_crowd_is_drawn_at_most_2500_ms_old_from_the_moment_that_a_long_path_has_become_shorter() {
+    let mut rig = venue();
+    let mut viewers = [Viewer::new(&mut rig, 1, line(450))];
+    watch(&mut rig, &mut viewers, ms(8_000), 1_000);
+    assert!(viewers[0].session.round_trip() >= ms(900));
+    viewers[0].line.delay = ms(300);
+    for _ in 0..20 {
+        let drawn = viewers[0].session.crowd_tick(rig.now.since(SCHEDULE.starts)).unwrap();
+        let age = rig.now.since(SCHEDULE.start_of(Tick(drawn.ceil() as u64)));
+        assert!(age <= ms(2_500), "{age:?}");
+        watch(&mut rig, &mut viewers, ms(100), 1_000);
+    }
+}

@@ -32,9 +32,10 @@ const FOR_SAVED_TICKS: usize = 5_900;
 const BACKUP_SHARE: usize = 45;
 /// One that stands in with the whole crowd has so many bytes for each tick. It begins only once the primary has left more than that unused.
 const STANDING_IN: usize = 1_025;
-/// Under the ceiling, what a player with a partner can do without leaves so many bytes of each second unused. That is what a backup can have sent
-/// before the primary hears of it, or 23 ms of packets that their path has bunched.
-const HEADROOM: usize = 800;
+/// Under the ceiling, what a player with a partner can do without leaves room for a bunch of so many ms more than they have told of. That is
+/// for all that the gate cannot know yet: a path that has stood still again, a receipt that is held up, or a backup that has stepped in. Only those who
+/// are joining or catching up are sent so much. See `journal/slack-under-the-ceiling.md`.
+const UNTOLD_BUNCH_MS: usize = 75;
 /// Two packets, which keep what comes in during a stall of 110 ms.
 const FOR_STALLS: usize = 2_400;
 /// No line is taken to be thinner than this, which the nearest need.
@@ -49,11 +50,6 @@ const SECOND: Duration = Duration::from_secs(1);
 
 pub fn bytes_a_second(budget_kbit: u16) -> usize {
     usize::from(budget_kbit.clamp(*Watch::BUDGETS_KBIT.start(), *Watch::BUDGETS_KBIT.end())) * 125
-}
-
-/// The most that keeps each second within the `budget` as it arrives, if some hold so many ms more than a second's traffic.
-pub fn rate_that_may_bunch(budget: usize, bunched_ms: u16) -> usize {
-    (budget - depths(budget)[0]) * 1_000 / (1_000 + usize::from(bunched_ms))
 }
 
 /// The primary's and the backup's.
@@ -97,6 +93,10 @@ pub struct BandwidthBudget {
     sharing: Sharing,
     budget: u16,
     line: u16,
+    /// Some seconds hold so many ms more than a second's traffic as it arrives, by the player's last receipt.
+    bunched_ms: u16,
+    /// The most that what the player can do without may fill the rate to: without room for an untold bunch, and with it.
+    widest: [u16; 2],
     /// What has been spent since this was last taken.
     tally: u16,
     /// And since it was last filled.
@@ -123,6 +123,8 @@ impl BandwidthBudget {
             sharing: Sharing::FinalTicks,
             budget: 0,
             line: 0,
+            bunched_ms: 0,
+            widest: [0; 2],
             tally: 0,
             just_spent: 0,
             frame: 0,
@@ -296,21 +298,18 @@ impl BandwidthBudget {
         self.spare = (self.spare - bytes as i64 * BYTE).max(-most_owed);
     }
 
-    /// The player's path has bunched more than it had, from so many ms to so many. They have been `sent` so many bytes in each tick, for so long
-    /// since the part that was known. What they can do without makes up for all that is beyond the rate which would have fitted.
+    /// The player's path has lately bunched by so many ms. They have been `sent` so many bytes in each tick, for so long since the part that
+    /// was known. If the bunch has grown, what they can do without makes up for all that is beyond the rate which would have fitted.
     #[inline]
-    pub fn make_up_for_a_bunch(
-        &mut self,
-        now: Time,
-        bunches_ms: [u16; 2],
-        sent: impl Fn() -> (usize, Duration),
-    ) {
-        if bunches_ms[1] > bunches_ms[0] {
+    pub fn note_bunch(&mut self, now: Time, bunched_ms: u16, sent: impl Fn() -> (usize, Duration)) {
+        let known_ms = std::mem::replace(&mut self.bunched_ms, bunched_ms);
+        if bunched_ms > known_ms {
             let (bytes, span) = sent();
             let rate = (bytes * TICKS_PER_SECOND as usize).min(self.widest());
-            let excess = rate.saturating_sub(rate_that_may_bunch(self.budget(), bunches_ms[1]));
-            self.make_up_for(now, in_span(excess, span + Duration::from_millis(bunches_ms[0].into())));
+            let excess = rate.saturating_sub(self.rate_that_may_bunch(self.has_headroom()));
+            self.make_up_for(now, in_span(excess, span + Duration::from_millis(known_ms.into())));
         }
+        self.work_out_widest();
     }
 
     /// What was spent at `spent` did not leave until `now`. So it made no room for what has come in meanwhile.
@@ -367,7 +366,19 @@ impl BandwidthBudget {
             Share::Backup => ([backup, TRICKLE], backup_depth),
         };
         (self.rates, self.depth) = (rates.map(|rate| (rate - self.for_stalls()) as u16), depth as u16);
+        self.work_out_widest();
         self.add(0, 0);
+    }
+
+    fn work_out_widest(&mut self) {
+        self.widest =
+            [false, true].map(|it| self.line.min(self.rates[0]).min(self.rate_that_may_bunch(it) as u16));
+    }
+
+    /// The most that keeps each second within the budget as it arrives, with a full bucket on top.
+    fn rate_that_may_bunch(&self, has_headroom: bool) -> usize {
+        let ms = 1_000 + usize::from(self.bunched_ms) + if has_headroom { UNTOLD_BUNCH_MS } else { 0 };
+        (self.budget() - self.depths()[0] - self.for_stalls()) * 1_000 / ms
     }
 
     #[inline]
@@ -380,15 +391,14 @@ impl BandwidthBudget {
         self.rate().min(self.widest())
     }
 
-    /// The most that what the player can do without may fill the rate to.
     #[inline]
     fn widest(&self) -> usize {
-        usize::from(self.line).min(usize::from(self.rates[0]) - self.headroom())
+        self.widest[usize::from(self.has_headroom())].into()
     }
 
     #[inline]
-    fn headroom(&self) -> usize {
-        if self.is_full() && self.share == Share::Primary && self.lease != Time::NEVER { HEADROOM } else { 0 }
+    fn has_headroom(&self) -> bool {
+        self.is_full() && self.share == Share::Primary && self.lease != Time::NEVER
     }
 
     #[inline]
@@ -478,6 +488,22 @@ mod tests {
         }
     }
 
+    /// The deep bucket is full as the second begins, and the path bunches by 50 ms more than the player has told of.
+    #[test]
+    fn a_deep_bucket_and_a_bunch_that_grows_pass_no_ceiling_together() {
+        for told_ms in [0, 100, 200, 400] {
+            let (mut traffic, mut arrived) = (BandwidthBudget::new(Time(0), Share::Primary), 0);
+            traffic.grant(Time(0), Share::Primary, Time(u64::MAX - 1), Sharing::AmidStalls);
+            traffic.note_bunch(Time(0), told_ms, || (0, Duration::ZERO));
+            for now in (2_000..=3_050 + u64::from(told_ms)).step_by(10).map(|ms| Time(ms * 1_000)) {
+                let bytes = traffic.spare(now);
+                traffic.spend(now, bytes);
+                arrived += bytes;
+            }
+            assert!((36_000..=bytes_a_second(300)).contains(&arrived), "{arrived} with {told_ms} ms");
+        }
+    }
+
     #[test]
     fn what_a_path_delivers_in_a_bunch_counts_from_then() {
         let (mut traffic, mut arrived) = (BandwidthBudget::new(Time(0), Share::Primary), 0);
@@ -485,8 +511,7 @@ mod tests {
         for now in (0..3_300).step_by(20).map(|ms| Time(ms * 1_000)) {
             traffic.grant(now, Share::Primary, Time::NEVER, Sharing::FinalTicks);
             if now == stall.end {
-                traffic.make_up_for_a_bunch(now, [0, 300], || (1_200, stall.end.since(stall.start)));
-                traffic.set_limits(300, Some(rate_that_may_bunch(bytes_a_second(300), 300)));
+                traffic.note_bunch(now, 300, || (1_200, stall.end.since(stall.start)));
             }
             let bytes = traffic.spare(now);
             traffic.spend(now, bytes);

@@ -26,7 +26,7 @@ use quayside_world::{BodyId, Tick};
 use rustc_hash::FxHashMap;
 
 use self::answers::RecentAnswers;
-pub use self::bandwidth::{Share, Sharing, bytes_a_second, rate_that_may_bunch};
+pub use self::bandwidth::{Share, Sharing, bytes_a_second};
 pub use self::callers::Caller;
 use self::callers::Callers;
 pub use self::crowd::CrowdSender;

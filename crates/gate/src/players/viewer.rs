@@ -29,8 +29,6 @@ pub struct Viewer {
     /// At the player's own gate: until then they may be asking their partner.
     pub may_be_asking_until: Time,
     pub congestion: Congestion,
-    /// As their last receipt had it.
-    pub bunched_ms: u16,
     pub stands_in_until: Option<Time>,
     /// The newest tick that the player had heard of when they began to ask.
     pub asked_from: Tick,

@@ -6,14 +6,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use quayside_client::ConnectionAction;
+use quayside_client::{ConnectionAction, CrowdWish};
 use quayside_cluster::protocol::address::{DirectorId, GateId};
 use quayside_cluster::protocol::message::Partners;
 use quayside_cluster::{Address, Part};
 use quayside_wire::{Seat, Time};
 use quayside_world::{Body, BodyId, Place, Tick, Venue};
 
-use super::audience::{Line, Viewer, most_kbit};
+use super::audience::{Line, OVERHEAD, Viewer, most_kbit};
 use super::crowd::Crowd;
 use super::rig::{Rig, SCHEDULE, ms};
 use crate::{Carrier, ConnectionId};
@@ -66,9 +66,11 @@ struct Guest {
 
 impl Guest {
     fn carry(&mut self, now: Time, gate: usize, is_up: bool, packet: Vec<u8>) {
-        let Line { delay, jitter, loss, .. } = self.viewer.line;
+        let Line { delay, jitter, loss, held_until, .. } = self.viewer.line;
         if self.random.f64() >= loss && (is_up || now >= self.loses_until[gate]) {
-            self.in_flight.push((now + delay + jitter.mul_f64(self.random.f64()), gate, is_up, packet));
+            let arrives = now.max(held_until) + delay + jitter.mul_f64(self.random.f64());
+            self.viewer.seen.arrivals.extend((!is_up).then_some((arrives, packet.len() + OVERHEAD)));
+            self.in_flight.push((arrives, gate, is_up, packet));
         }
     }
 
@@ -227,6 +229,57 @@ fn a_thread_that_loses_half_its_time_costs_a_large_crowd_no_frame() {
             show.gates[0].starved_until = show.gates[0].now + ms(stall);
             show.run(ms(stall + random.u64(stalls_ms.clone())), true);
         }
+    }
+    assert_no_frame_was_spoilt(&mut show);
+}
+
+/// The fullest second of any guest, as it arrived, while all of them fetch the crowd anew. Their gates' threads keep stalling for up to the first
+/// of these spans, and now and then their paths stand still both ways for the second.
+fn most_kbit_on_stalling_machines(stall_ms: u64, held_ms: u64) -> usize {
+    let (mut show, mut random) = (Show::new(&[15, 40, 80, 150, 220, 300], true), Rng::with_seed(1));
+    for guest in &mut show.guests {
+        (guest.is_moving, guest.viewer.seen) = (true, Default::default());
+    }
+    for _ in 0..4 {
+        for Guest { viewer, .. } in &mut show.guests {
+            viewer.session.watch_crowd(CrowdWish::None);
+            viewer.session.watch_crowd(CrowdWish::Decode);
+        }
+        for nth in 1..=30 {
+            let now = show.gates[0].now;
+            for rig in &mut show.gates {
+                let longest = if random.u8(..8) == 0 { stall_ms } else { stall_ms / 3 };
+                rig.starved_until = rig.starved_until.max(now + ms(random.u64(..=longest)));
+            }
+            for guest in show.guests.iter_mut().filter(|_| nth % 10 == 0) {
+                guest.viewer.line.held_until = now + ms(held_ms);
+            }
+            show.run(ms(random.u64(100..200)), false);
+        }
+    }
+    show.guests.iter_mut().for_each(|guest| guest.viewer.seen.arrivals.sort());
+    show.guests.iter().map(|guest| most_kbit(&guest.viewer.seen.arrivals, ms(1_000))).max().unwrap()
+}
+
+#[test]
+fn those_who_fetch_the_crowd_keep_10_kbit_under_the_ceiling_though_their_path_stands_still_for_200_ms() {
+    let most = most_kbit_on_stalling_machines(0, 200);
+    assert!((260..=290).contains(&most), "{most}");
+}
+
+#[test]
+fn those_who_fetch_the_crowd_keep_20_kbit_under_the_ceiling_though_their_gate_stalls_for_200_ms() {
+    let most = most_kbit_on_stalling_machines(200, 100);
+    assert!((240..=280).contains(&most), "{most}");
+}
+
+#[test]
+fn a_thread_that_stalls_for_200_ms_each_second_costs_a_full_crowd_no_frame() {
+    let mut show = Show::among(strollers(FULL_HOUSE_METRES), &[15, 60, 150], true);
+    show.guests.iter_mut().for_each(|guest| guest.is_moving = true);
+    for _ in 0..5 {
+        show.gates[0].starved_until = show.gates[0].now + ms(200);
+        show.run(ms(1_100), true);
     }
     assert_no_frame_was_spoilt(&mut show);
 }

@@ -203,6 +203,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Drawing everyone, and playing in time](drawing-everyone.md): one person on two clocks, 40,000 in a few milliseconds, and music.
 - [Drawing one's own body](drawing-ones-own-body.md): predicting the legs alone.
 - [The view](the-view.md): what to draw, worked out once in the core for every library.
+- [The Godot add-on](the-godot-add-on.md): an extension on the C library, and why it and other platforms are tested by hand.
 - [A browser is one player](a-browser-is-one-player.md): so that bans, invitations and friends outlast a new name or tab.
 - [Pages for an installed program](pages-for-an-installed-program.md): building them in `cargo install`.
 

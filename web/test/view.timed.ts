@@ -96,20 +96,22 @@ test.each([
   expect(frames.at(-1)![4]).toBeGreaterThanOrEqual(BOTS);
 });
 
-test("the manual's game draws the whole crowd in Chromium, and walks by its keys", async () => {
-  symlinkSync(join(import.meta.dirname, "../client"), join(work, "client"));
-  const [url, browser] = await Promise.all([serve(work), launchChromium()]);
+/** Opens one of the client's examples in Chromium, waits for the whole crowd, and walks 2 m north by its keys. */
+async function walkIn(example: string, admission: Admission, firstScript = "") {
+  const root = mkdtempSync(join(work, "page-"));
+  symlinkSync(join(import.meta.dirname, ".."), join(root, "web"));
+  const [url, browser] = await Promise.all([serve(root), launchChromium()]);
   onTestFinished(() => browser.close());
   const page = await browser.newPage({ viewport: { width: 800, height: 600 } });
   const imports = {
-    "quayside-client": "/client/dist/index.js",
-    "#websocket": "/client/dist/line/websocket.js",
+    "quayside-client": "/web/client/dist/index.js",
+    "#websocket": "/web/client/dist/line/websocket.js",
+    three: "/web/node_modules/three/build/three.module.js",
   };
-  const admission = JSON.stringify(await demo.admit(5, { area: [99, 44, 101, 46] }));
   const body = `<script type=importmap>${JSON.stringify({ imports })}</script><canvas width=780 height=580></canvas>
-    <script type=module>import { play } from "/client/examples/crowd.js";
-    window.game = await play(${admission}, document.querySelector("canvas"))</script>`;
-  writeFileSync(join(work, "game.html"), body);
+    <script type=module>import { play } from "/web/client/examples/${example}"; ${firstScript};
+    window.game = await play(${JSON.stringify(admission)}, document.querySelector("canvas"))</script>`;
+  writeFileSync(join(root, "game.html"), body);
   page.on("pageerror", console.error);
   await page.goto(`${url}/game.html`);
   await page.waitForFunction((bots) => "game" in window && game.view().count > bots, BOTS, {
@@ -118,8 +120,27 @@ test("the manual's game draws the whole crowd in Chromium, and walks by its keys
   const north = await page.evaluate(() => game.view().position[1]!);
   await page.keyboard.down("ArrowUp");
   await page.waitForFunction((north) => game.view().position[1]! > north + 2, north);
+  return page;
+}
+
+test("the manual's game draws the whole crowd in Chromium, and walks by its keys", async () => {
+  const page = await walkIn("crowd.js", await demo.admit(5, { area: [99, 44, 101, 46] }));
   const middle = () => [
     ...document.querySelector("canvas")!.getContext("2d")!.getImageData(390, 290, 1, 1).data,
   ];
   await expect.poll(() => page.evaluate(middle)).toEqual([255, 215, 0, 255]);
+});
+
+test("the three.js game draws the player among a crowd in Chromium, and walks by its keys", async () => {
+  const keepPixels = `document.querySelector("canvas").getContext("webgl2", { preserveDrawingBuffer: true })`;
+  const page = await walkIn("three.js", await demo.admit(6), keepPixels);
+  const areGoldAndTealDrawn = () => {
+    const pen = new OffscreenCanvas(780, 580).getContext("2d")!;
+    pen.drawImage(document.querySelector("canvas")!, 0, 0);
+    const redOverBlue = new Uint32Array(pen.getImageData(0, 0, 780, 580).data.buffer).map(
+      (pixel) => 256 + (pixel & 255) - ((pixel >> 16) & 255),
+    );
+    return [redOverBlue.some((it) => it > 350), redOverBlue.some((it) => it < 200)];
+  };
+  await expect.poll(() => page.evaluate(areGoldAndTealDrawn)).toEqual([true, true]);
 });

@@ -41,5 +41,6 @@ because the engine unloads it while a client's threads may be running. That is a
 
 ## Other platforms
 
-`tools/test-platforms` plays the C library under Wine and qemu, and the C# client on .NET. It is run by hand, because each cross-build
+`tools/test-platforms` plays the C library under Wine and qemu, and the C# client on .NET. All passed with no change to the client.
+Under Wine 8 it fell back to a WebSocket over IPv4, and used WebTransport over IPv6. It is run by hand, because each cross-build
 compiles the standard library too, at 8 CPU-minutes. Bevy has no example: its first build took 18 minutes, and one that nothing compiles would rot.

@@ -137,6 +137,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [The last player](the-last-player.md): final ticks, the ceiling and the whole crowd when single threads stall.
 - [A gate's last core](a-gates-last-core.md): prefetches that did not arrive, and what a player's packets are.
 - [The far crowd, with room](the-far-crowd-with-room.md): lines that only lose packets, ticks that come late, bends in place of a full line, and a district for everyone.
+- [Where a player's bytes go](where-a-players-bytes-go.md): each part against its floor, shorter headers, and why cells are still squares.
 - [One bucket](one-bucket.md): a token bucket for each of a player's gates in place of fourteen reserves, and one message of roles.
 - [The cost of a gate](the-cost-of-a-gate.md): waiting for memory, the longest turn, and a path that is really bad.
 - [What a player costs](what-a-player-costs.md): packets, five tries at cheaper ones, and fewer bytes between machines.
@@ -162,6 +163,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [A starved gate](a-starved-gate.md): which symptoms were the product's, and which those of frozen bots.
 - [Needless cover](needless-cover.md): fewer ticks sent twice, heartbeats, copies and moves, and the rounds that began without their view.
 - [A path that bunches](a-path-that-bunches.md): why players received more than their budget, and why only they can measure that.
+- [Slack under the ceiling](slack-under-the-ceiling.md): three guards of the far crowd that stalling machines had missed.
 - [A slow gate](a-slow-gate.md): one measure of lag against a gate's partners, which moves newcomers, partners and players.
 - [Relieving a gate](relieving-a-gate.md): moving players off a slow machine.
 - [A starved gate](a-starved-gate.md): joins that got no answer, and a loop that woke itself.

@@ -231,6 +231,7 @@ impl Frontend {
                 }
             }
             Up::Watch(watch) => egress.hear_watch(player, arrived, watch),
+            Up::Hedged => player.is_hedged = player.traffic.is_full(),
             Up::Missed(missed) => player.sight.hear_missed(missed),
             Up::Roles(roles) => sessions.hear_roles(own, roles, context, connections),
             Up::AskExact { tick, body } => lookups.exact.ask(now, (tick, body), context, player, outgoing),

@@ -35,6 +35,12 @@ const MOST_SHED: f32 = 0.05;
 const MARGIN: Duration = Duration::from_millis(2);
 /// One pause says little of the next, so no more of its ticks count.
 const MOST_IN_A_WAKE: usize = 5;
+/// Lag that is this far over the bar still leaves an answer within its guard. The rest is a *stall*.
+const ANSWERS_CAN_WAIT: Duration = Duration::from_millis(20);
+/// After a stall another is expected for so many times its length. So a thread is trusted if it stalls for under 0.5% of the time,
+/// which is half of what a guard on the 99th percentile allows.
+const WARY_FOR_TIMES: u32 = 200;
+const MOST_WARY_FOR: Duration = Duration::from_secs(30);
 /// About a second of them.
 const USUAL_OVER_TICKS: u32 = 32;
 
@@ -55,6 +61,8 @@ pub struct Lag {
     /// For how many ticks in a row it has been [`GRAVE`].
     grave_for: u32,
     to_shed: Batch,
+    /// For how much longer another stall is expected.
+    wary_for: Duration,
 }
 
 /// Some of a thread's players: an arc of a ring, on which each has a place.
@@ -105,7 +113,11 @@ impl Lag {
     fn count(&mut self, lag: Duration, others: Option<Duration>) {
         (self.latest, self.usual) = (lag, (self.usual * (USUAL_OVER_TICKS - 1) + lag) / USUAL_OVER_TICKS);
         self.grave_for = if lag >= GRAVE { self.grave_for.saturating_add(1) } else { 0 };
+        self.wary_for = self.wary_for.saturating_sub(TICK);
         let Some(bar) = others.map(bar) else { return };
+        // The next tick counts the rest of a longer one.
+        let stalled = lag.saturating_sub(bar + ANSWERS_CAN_WAIT).min(TICK);
+        self.wary_for = (self.wary_for + stalled * WARY_FOR_TIMES).min(MOST_WARY_FOR);
         // A moment in which the whole venue is late does not clear it.
         let paid = bar.saturating_sub(lag).min(if self.is_slow { MARGIN } else { GRAVE });
         self.debt = (self.debt + lag.saturating_sub(bar).min(GRAVE)).saturating_sub(paid).min(SLOW_AT);
@@ -134,6 +146,11 @@ impl Lag {
             false if self.debt >= BEHIND_AT => Timeliness::Behind,
             false => Timeliness::InTime,
         }
+    }
+
+    /// Whether it has lately stalled, and its partners have not. See `journal/hedged-inputs.md`.
+    pub fn may_stall(&self) -> bool {
+        !self.wary_for.is_zero()
     }
 
     /// To its players it is as good as dead.
@@ -219,6 +236,16 @@ mod tests {
             lag.count(Duration::from_millis(millis), Some(Duration::ZERO));
         }
         assert_eq!((lag.timeliness(), lag.take_batch().length), (Timeliness::Slow, 0));
+    }
+
+    #[test]
+    fn a_stall_that_the_partners_share_is_not_expected_again() {
+        let may_stall = |others| {
+            let mut lag = Lag::default();
+            lag.count(Duration::from_millis(90), Some(Duration::from_millis(others)));
+            lag.may_stall()
+        };
+        assert_eq!([0, 80].map(may_stall), [true, false]);
     }
 
     #[test]

@@ -85,6 +85,7 @@ impl ToJs for Down<'_> {
             }
             Down::SlowDown { retry_ms } => tagged!("SlowDown", retryMs: retry_ms),
             Down::Backlogged { for_ms } => tagged!("Backlogged", forMs: for_ms),
+            Down::Hedge { for_ms } => tagged!("Hedge", forMs: for_ms),
             Down::Frame(_) => unreachable!("frames need a reader"),
             Down::Crowd(it) => tagged! {
                 "Crowd", attempt: it.attempt, serial: it.serial, sent: it.sent.0, newest: it.newest,

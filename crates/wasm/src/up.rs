@@ -79,6 +79,7 @@ fn write(it: Js, out: &mut Vec<u8>) -> Option<()> {
         }
         "Ping" => Up::Ping { echo: bigint(it, "echo") },
         "Inputs" => Up::Inputs { body: it.get("body"), inputs: it.get("inputs") },
+        "Hedged" => Up::Hedged,
         "Leave" => Up::Leave { body: it.get("body") },
         "AskExact" => Up::AskExact { tick: it.get("tick"), body: it.get("body") },
         "AskVenue" => Up::AskVenue { name: it.get("part") },

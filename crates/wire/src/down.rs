@@ -47,6 +47,11 @@ pub enum Down<'a> {
     Backlogged {
         for_ms: u16,
     },
+    /// The gate has lately stalled, and the player's partner has room. For so long, please send each input to both at once, and
+    /// say so with [`crate::Up::Hedged`].
+    Hedge {
+        for_ms: u16,
+    },
     Frame(PackedFrame<'a>),
     Crowd(CrowdPacket<'a>),
     /// The leaving is committed.
@@ -230,6 +235,7 @@ pub(crate) const CROWD: u8 = 141;
 const VENUE_ROOT: u8 = 142;
 const RENEW: u8 = 143;
 const BACKLOGGED: u8 = 150;
+const HEDGE: u8 = 151;
 const QUEUED: u8 = 170;
 const STUB: u8 = 171;
 const BOARD: u8 = 176;
@@ -250,6 +256,7 @@ impl<'a> Down<'a> {
             Down::Answers(body, answers) => Down::encode_answers(seat, *body, answers, out),
             Down::SlowDown { retry_ms } => enclose(SLOW_DOWN, seat, out, |out| retry_ms.put(out)),
             Down::Backlogged { for_ms } => enclose(BACKLOGGED, seat, out, |out| for_ms.put(out)),
+            Down::Hedge { for_ms } => enclose(HEDGE, seat, out, |out| for_ms.put(out)),
             Down::Frame(frame) => enclose(FRAME, seat, out, |out| out.extend_from_slice(frame.contents())),
             Down::Crowd(packet) => enclose(CROWD, seat, out, |out| packet.put(out)),
             Down::Left { body } => enclose(LEFT, seat, out, |out| body.put(out)),
@@ -351,6 +358,7 @@ impl<'a> Down<'a> {
             ANSWERS => Down::Answers(from.get()?, answers(from.rest()).collect::<Result<_, _>>()?),
             SLOW_DOWN => Down::SlowDown { retry_ms: from.get()? },
             BACKLOGGED => Down::Backlogged { for_ms: from.get()? },
+            HEDGE => Down::Hedge { for_ms: from.get()? },
             FRAME => Down::Frame(PackedFrame::read(from.rest())?),
             CROWD => Down::Crowd(CrowdPacket::read(&mut from)?),
             LEFT => Down::Left { body: from.get()? },

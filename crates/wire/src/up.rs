@@ -36,6 +36,9 @@ pub enum Up<'a> {
         body: BodyId,
         inputs: Vec<Stamped>,
     },
+    /// Follows `Inputs` that go to both of the player's gates at once. The partner then answers them, and the player's own gate
+    /// leaves room for that, and answers only with its frames.
+    Hedged,
     /// Takes the body out of the venue. The reply is `Left`.
     Leave {
         body: BodyId,
@@ -239,6 +242,7 @@ const ROLES: u8 = 9;
 const WATCH: u8 = 11;
 const MISSED: u8 = 12;
 const FRAMES_HEARD: u8 = 13;
+const HEDGED: u8 = 14;
 
 impl<'a> Up<'a> {
     /// Appends this message to a packet.
@@ -253,6 +257,7 @@ impl<'a> Up<'a> {
             }),
             Up::Ping { echo } => enclose(PING, seat, out, |out| echo.put(out)),
             Up::Inputs { body, inputs } => Up::encode_inputs(seat, *body, inputs.iter().copied(), out),
+            Up::Hedged => enclose(HEDGED, seat, out, |_| {}),
             Up::Leave { body } => enclose(LEAVE, seat, out, |out| body.put(out)),
             Up::AskExact { tick, body } => enclose(ASK_EXACT, seat, out, |out| {
                 tick.put(out);
@@ -304,6 +309,7 @@ impl<'a> Up<'a> {
             HELLO => hello(&mut from)?,
             PING => Up::Ping { echo: from.get()? },
             INPUTS => Up::Inputs { body: from.get()?, inputs: inputs(&mut from)? },
+            HEDGED => Up::Hedged,
             LEAVE => Up::Leave { body: from.get()? },
             ASK_EXACT => Up::AskExact { tick: from.get()?, body: from.get()? },
             ASK_VENUE => Up::AskVenue { name: from.get()? },

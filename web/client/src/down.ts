@@ -117,6 +117,7 @@ export type Down =
   | { kind: "Answers"; body: number; answers: Answer[] }
   | { kind: "SlowDown"; retryMs: number }
   | { kind: "Backlogged"; forMs: number }
+  | { kind: "Hedge"; forMs: number }
   | { kind: "Frame"; sections: Section[] }
   | ({ kind: "Crowd" } & CrowdPacket)
   | { kind: "Left"; body: number }

@@ -81,6 +81,7 @@ export type Up =
   | { kind: "Leave"; body: number }
   | { kind: "AskExact"; tick: number; body: number }
   | { kind: "AskVenue"; part: bigint }
+  | { kind: "Hedged" }
   | { kind: "Bye"; attempt: number }
   | ({ kind: "Roles" } & Roles)
   /** Bit `n` of `lacks` stands for the final tick `newest - 1 - n`. */

@@ -132,6 +132,8 @@ pub struct Inputs {
     wary_until: Duration,
     /// The gate has said that the log is behind.
     backlogged_until: Duration,
+    /// The gate has said that it stalls. Until then each input goes to the partner at once, which answers it.
+    hedged_until: Duration,
     /// How long an answer may take before it is overdue.
     patience: Duration,
     due: Duration,
@@ -157,6 +159,7 @@ impl Inputs {
             ask_early_at: NEVER,
             wary_until: Duration::ZERO,
             backlogged_until: Duration::ZERO,
+            hedged_until: Duration::ZERO,
             patience: NEVER,
             due: NEVER,
         }
@@ -165,7 +168,7 @@ impl Inputs {
     /// A new gate has none of what was sent before.
     pub fn resume(&mut self, now: Duration) {
         self.unanswered.iter_mut().for_each(|it| it.again = Duration::ZERO);
-        self.due = now;
+        (self.due, self.hedged_until) = (now, Duration::ZERO);
     }
 
     /// The schedule has started again with this tick.
@@ -326,7 +329,14 @@ impl Inputs {
 
     /// Makes no copies before `until`, and few repeats.
     pub fn spare_the_log(&mut self, until: Duration) {
-        self.backlogged_until = until;
+        (self.backlogged_until, self.hedged_until) = (until, Duration::ZERO);
+    }
+
+    /// Sends each input to both gates at once, unless the log is behind.
+    pub fn hedge(&mut self, now: Duration, until: Duration) {
+        if now >= self.backlogged_until {
+            self.hedged_until = until;
+        }
     }
 
     /// Repeats nothing of its own accord before `until`.
@@ -371,6 +381,9 @@ impl Inputs {
         let mut wanted = due.filter_map(send).peekable();
         if wanted.peek().is_some() {
             Up::encode_inputs(seat, self.body, wanted.take(MOST_IN_A_PACKET), out);
+            if has_partner && now < self.hedged_until {
+                Up::Hedged.encode(seat, out);
+            }
         }
 
         // The next input usually comes first and carries these along, so most repeats cost no packet.
@@ -388,7 +401,7 @@ impl Inputs {
     }
 
     /// When the partner is to be sent the inputs that it has not been: as late as they can still be in time, since most are
-    /// answered before then, but at once while an answer is overdue. None goes while the log is behind.
+    /// answered before then, but at once while an answer is overdue or the gate stalls. None goes while the log is behind.
     pub fn copies_due(&self) -> Duration {
         let Some(newest) = self.unanswered.back().filter(|it| it.copies < MOST_COPIES) else { return NEVER };
         if newest.copies > 0 {
@@ -396,11 +409,9 @@ impl Inputs {
         }
         let uncopied = self.unanswered.partition_point(|it| it.copies > 0);
         let overdue = self.unanswered_since().saturating_add(self.patience);
-        self.unanswered[uncopied]
-            .last_chance
-            .saturating_sub(COPY_AHEAD)
-            .min(overdue)
-            .max(self.backlogged_until)
+        let Unanswered { acted, last_chance, .. } = self.unanswered[uncopied];
+        let usual = if acted < self.hedged_until { acted } else { last_chance.saturating_sub(COPY_AHEAD) };
+        usual.min(overdue).max(self.backlogged_until)
     }
 
     pub fn write_copies(&mut self, now: Duration, viewing: &Viewing, seat: Seat, out: &mut Vec<u8>) {
@@ -424,6 +435,9 @@ impl Inputs {
         }
         if !copies.is_empty() {
             Up::encode_inputs(seat, self.body, copies.into_iter().rev(), out);
+            if now < self.hedged_until {
+                Up::Hedged.encode(seat, out);
+            }
         }
     }
 

@@ -108,6 +108,11 @@ impl Partnership {
         self.state == Some(PartnerState::Ready)
     }
 
+    /// Whether the partner could take all of the player's inputs, and answer them.
+    pub fn has_room(&self, peers: &PeerTable) -> bool {
+        self.is_ready() && self.peer(peers).is_some_and(|peer| peer.has_room && !peer.is_away)
+    }
+
     pub(super) fn ready_partner(&self) -> Option<GateId> {
         self.gate.filter(|_| self.is_ready())
     }

@@ -40,6 +40,8 @@ pub struct Link {
     pub owed_by: Time,
     /// In the last round, its traffic had nothing to spare.
     pub over_pace: bool,
+    /// Their last inputs went to both of their gates at once, and the partner is to answer them.
+    pub is_hedged: bool,
     /// The last that has come. It waits here for the next frame, as an input reads this row anyway.
     pub receipt: FrameReceipt,
 }
@@ -60,6 +62,7 @@ impl Link {
             next_frame: Time::default(),
             owed_by: Time::NEVER,
             over_pace: false,
+            is_hedged: false,
             receipt: FrameReceipt::default(),
         }
     }

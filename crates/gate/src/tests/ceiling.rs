@@ -7,13 +7,13 @@ use fastrand::Rng;
 use quayside_cluster::protocol::address::{DirectorId, GateId};
 use quayside_cluster::protocol::message::Partners;
 use quayside_cluster::{Address, Message};
-use quayside_wire::{Missed, PartnerState, Purpose, Seat, SessionId, Time, Up, VERSION, Watch};
+use quayside_wire::{Answer, Down, Missed, PartnerState, Purpose, Seat, SessionId, Time, Up, VERSION, Watch};
 use quayside_world::Tick;
 
 use super::audience::{OVERHEAD, most_kbit};
 use super::crowd::Crowd;
 use super::frames::assert_consecutive;
-use super::inputs::input;
+use super::inputs::{answers, input};
 use super::rig::{Rig, SCHEDULE, ms, roles, ticket};
 use crate::{Carrier, ConnectionId};
 
@@ -30,6 +30,8 @@ struct Pair {
     inputs: u32,
     /// With each input, players ask both gates for every final tick that is kept.
     is_greedy: bool,
+    /// They say that their inputs go to both gates at once.
+    is_hedging: bool,
 }
 
 impl Pair {
@@ -44,6 +46,7 @@ impl Pair {
             is_seated: false,
             inputs: 0,
             is_greedy: false,
+            is_hedging: false,
         };
         for (rig, other) in pair.gates.iter_mut().zip([1, 0]) {
             rig.tell(
@@ -103,6 +106,7 @@ impl Pair {
         self.inputs += 1;
         for rig in &mut self.gates {
             players().for_each(|player| rig.say(player, Seat(0), input(player, self.inputs, rig.tick())));
+            players().filter(|_| self.is_hedging).for_each(|player| rig.say(player, Seat(0), Up::Hedged));
             let all = Missed { newest: rig.tick() - 12, lacks: [u64::MAX; 4] };
             players().filter(|_| self.is_greedy).for_each(|player| rig.say(player, Seat(0), Up::Missed(all)));
         }
@@ -154,6 +158,56 @@ fn no_budget_is_passed_while_both_gates_are_starved_by_turns() {
         }
         pair.assert_budgets_held(&format!("seed {seed}"));
     }
+}
+
+#[test]
+fn no_budget_is_passed_while_a_partner_answers_every_input() {
+    let (mut pair, mut random) = (Pair::new(), Rng::with_seed(3));
+    pair.is_hedging = true;
+    for _ in 0..6 {
+        pair.run(ms(random.u64(1_200..2_500)));
+        pair.gates[0].starved_until = pair.now() + ms(random.u64(90..300));
+    }
+    pair.run(ms(1_500));
+    pair.assert_budgets_held("hedged");
+}
+
+#[test]
+fn a_partner_answers_hedged_inputs_at_once_and_their_own_gate_only_with_frames() {
+    let mut pair = Pair::new();
+    pair.is_hedging = true;
+    let first = pair.inputs + 1;
+    pair.run(ms(2_000));
+    let [own, partner] = &pair.gates;
+    for number in first..pair.inputs - 1 {
+        let [(at, answer)] = answers(partner, 1, number)[..] else { panic!("not one answer to {number}") };
+        // A beat of the batches, and a commit.
+        assert!(at.0 % 33_000 <= 15_000, "{number} was answered at {at:?}");
+        assert!(matches!([answer, answers(own, 1, number)[0].1], [Answer::Accepted(_), Answer::Accepted(_)]));
+        assert!(answers(partner, 4, number).is_empty(), "a low budget has no room for that");
+    }
+    let frames = BTreeSet::from_iter(own.scenes(1).map(|(at, _)| at));
+    assert!(own.heard(1).all(|(at, it)| !matches!(it, Down::Answers(..)) || frames.contains(&at)));
+}
+
+#[test]
+fn a_gate_asks_players_who_have_room_to_hedge_for_200_times_as_long_as_it_has_stalled() {
+    let mut pair = Pair::new();
+    pair.run(ms(1_000));
+    let stall_ends = pair.now() + ms(70);
+    pair.gates[0].starved_until = stall_ends;
+    pair.run(ms(14_000));
+    let askings = |player| {
+        let askings = pair.gates[0].heard(player).filter(|(_, it)| matches!(it, Down::Hedge { .. }));
+        Vec::from_iter(askings.map(|(at, _)| at))
+    };
+    let asked = askings(1);
+    assert!((stall_ends..stall_ends + ms(540)).contains(&asked[0]), "{asked:?}");
+    assert!(asked.windows(2).all(|it| it[1].since(it[0]) < ms(540)), "{asked:?}");
+    // So much of the stall is seen, according to when the first tick in it was announced.
+    let stalled = asked[asked.len() - 1].since(stall_ends) / 200;
+    assert!((ms(4)..ms(42)).contains(&stalled), "{stalled:?}");
+    assert_eq!([2, 3, 4].map(|player| askings(player).len()), [0; 3]);
 }
 
 #[test]

@@ -100,6 +100,21 @@ fn an_input_shows_within_100_ms_though_its_gate_stalls_for_200() {
     assert_inputs_show_within_100_ms(200);
 }
 
+#[test]
+fn once_a_gate_has_stalled_its_later_stalls_keep_no_input_out_of_provisional_state() {
+    let steal = Steal { from: Tenant::Part(gate(0)), stall_ms: 150..151, gap_ms: 1500..2000 };
+    let shows = shows(0..4, |seed| {
+        let script = Script::in_weather(6, vec![steal.clone()], seed);
+        let habits = Habits { line: Some((ms(40)..ms(60), ms(15), 0.005)), eager: true, ..script.habits };
+        Script { gates: 3, habits, length: ms(11_000), ..script }
+    });
+    for Summary { missing_too_long: came, sent_on, .. } in &shows {
+        assert_eq!(*sent_on, 0, "the gate has not kept its players");
+        let (first, last) = (came.iter().min().expect("a stall has struck"), came.iter().max().unwrap());
+        assert!(last.since(*first) < ms(150), "inputs were missing after the first stall: {came:?}");
+    }
+}
+
 fn assert_leads_of_three_ticks_at_most(stall_ms: u64) {
     let leads = Vec::from_iter(with_a_stalling_gate(280..300, stall_ms, 50).iter().map(|it| it.longest_lead));
     assert!(!leads.contains(&0), "nobody was far");

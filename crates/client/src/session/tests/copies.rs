@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quayside_wire::{
-    Answer, CrowdWriter, Down, PlayerId, Schedule, Seat, SendTime, Time, Welcome, envelopes,
+    Answer, CrowdWriter, Down, PlayerId, Schedule, Seat, SendTime, Time, Up, Welcome, envelopes,
 };
 use quayside_world::{InputNumber, Intent, Tick};
 
@@ -84,4 +84,22 @@ fn the_repeat_that_follows_a_copy_keeps_its_gap_though_the_inputs_last_chance_ha
     inputs.write(ms(1_001), path.round_trip, false, Seat(0), &mut Vec::new());
     inputs.repeat_timely(ms(1_001));
     assert_eq!(inputs.due(), ms(1_006));
+}
+
+#[test]
+fn an_input_is_copied_at_once_and_marked_only_while_the_gate_asks_for_that_and_the_log_keeps_up() {
+    let copy = |prepare: fn(&mut Inputs)| {
+        let (mut inputs, mut packet) = (inputs(), Vec::new());
+        inputs.hedge(ms(0), ms(1_600));
+        prepare(&mut inputs);
+        act(&mut inputs, ms(1_000));
+        let due = inputs.copies_due();
+        inputs.write_copies(due, &Viewing::default(), Seat(0), &mut packet);
+        (due, envelopes(&packet).flatten().any(|it| Up::decode(it) == Ok(Up::Hedged)))
+    };
+    assert_eq!(copy(|_| {}), (ms(1_000), true));
+    let usual = (ms(1_177), false);
+    assert_eq!(copy(|inputs| inputs.hedge(ms(100), ms(900))), usual);
+    assert_eq!(copy(|inputs| inputs.resume(ms(100))), usual);
+    assert_eq!(copy(|inputs| inputs.spare_the_log(ms(1_100))), usual);
 }

@@ -131,6 +131,7 @@ fn up(message: Up) -> Value {
         }
         Up::Cue(it) => examples::show::cue_up(it),
         Up::Who(it) => examples::show::who_up(it),
+        Up::Hedged => json!({ "kind": "Hedged" }),
         Up::Leave { body } => json!({ "kind": "Leave", "body": body }),
         Up::AskExact { tick, body } => json!({ "kind": "AskExact", "tick": wide(tick.0), "body": body }),
         Up::AskVenue { name } => json!({ "kind": "AskVenue", "part": wide(name.0) }),
@@ -190,6 +191,7 @@ fn down(message: Down, frames: &mut FrameReader) -> Value {
             json!({ "kind": "Answers", "body": body, "answers": answers.collect::<Value>() })
         }
         Down::Backlogged { for_ms } => json!({ "kind": "Backlogged", "for_ms": for_ms }),
+        Down::Hedge { for_ms } => json!({ "kind": "Hedge", "for_ms": for_ms }),
         Down::Renew { attempt } => json!({ "kind": "Renew", "attempt": attempt }),
         Down::Stub(it) => json!({ "kind": "Stub", "came": wide(it.came.0), "mark": wide(it.mark) }),
         Down::Queued { attempt, standing: it } => json!({

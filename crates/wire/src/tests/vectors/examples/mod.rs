@@ -89,6 +89,7 @@ pub fn up() -> Examples {
         one("leave", Up::Leave { body: BODY }),
         one("ask for exact state", Up::AskExact { tick: TICK, body: BODY }),
         one("ask for the venue", Up::AskVenue { name: PartName(0x8123_4567_89ab_cdef) }),
+        one("hedged", Up::Hedged),
         one("bye", Up::Bye { attempt: 2 }),
         one("stand by", Up::StandBy { ticket: "header.claims.signature" }),
         one(
@@ -160,6 +161,7 @@ pub fn down() -> Examples {
                 standing: crate::Standing { place: 120_000, wait_s: 3600, again_ms: 240_000 },
             },
         ),
+        one("hedge", Down::Hedge { for_ms: 1500 }),
         one("backlogged", Down::Backlogged { for_ms: 1000 }),
         one("stub", Down::Stub(STUB)),
         one("renew", Down::Renew { attempt: 3 }),

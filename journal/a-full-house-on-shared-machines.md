@@ -325,3 +325,24 @@ The median tick was final at 325 and 323 ms. Half of the machines lost a quarter
 
 Only the peak has been played since lots were sized by time and gates began to shed. What does the whole five-minute show miss that the peak does not? Do 24 large gates cost less than 40, and are fewer ticks late with fewer machines to wait for?
 And what breaks first at 100,000, now that shedding stops when it no longer helps? One computer holds neither crowd, and has no hosts. One set of 72 machines plays all of them in turn.
+
+**Nothing passed, though the set was good:** the median machine lost 1 or 2% of its time. a662728f, without link-time optimisation, in this order. Every input was answered, and each replay matches.
+
+| | [Peak, 24 gates](../benchmarks/runs/shared-machines/s1-peak-24-gates-a662728f.json) | [Peak, 40](../benchmarks/runs/shared-machines/s2-peak-a662728f.json) | [100,000, with 70,000 fed](../benchmarks/runs/shared-machines/s3-hundred-thousand-a662728f.json) | [The whole show](../benchmarks/runs/shared-machines/s4-full-house-a662728f.json) |
+|---|---|---|---|---|
+| Verdict | Fail | Fail | Void | Void |
+| Late ticks | 6 | 0 | 1,669 of 2,700 | 130 of 9,000 |
+| Median and worst finality | 335, 388 | 336, 391 | 586, 866 | 331, 510 |
+| Guards missed | 6 | 10 | 23 | 7 |
+| Acknowledgement; an input shows, p99 | 68; 110 | 72; 108 | | 56; 92 |
+| Mean kbit/s | 192 | 193 | 255 | 158 |
+| Gates' cores | 42.2 | 47.1 | 65.1 | 42.0 |
+
+- **Larger gates cost a tenth less,** but their rounds end 6 ms later, and the busiest machines were 85% full.
+- **A shard of 10,000 has no room to be slow.** With 40 gates, one leader's machine lost a tenth to a third of its time, and fell behind. Its ten gates sent everything again, which trebled their batches, so its successor was behind too.
+  In that second 120,000 inputs missed their seal, and that alone missed seven guards.
+- **Most of an answer's time is the log's.** A gate's slowest answer in a typical tick took 30 to 39 ms, and the gates of one shard rose and fell together.
+- **The control group's lead went round every 3 s.** A leader's lag includes its own busy turns and its machine's tunnel, so a follower always looks three times as quick. Its seals have 200 ms to spare, and we found no tick that it cost.
+  We left it: to remember a replica's lag from when it led would keep the lead from a machine that has recovered.
+- **The whole show** missed its guards mostly in half a minute, in which one gate's machine lost a third to a half of its time. Relays were held up for 5 s again.
+- **At 100,000 the machines were too small.** The log's, with two replicas on three cores, were nearly 90% busy, and sealed at 367 ms. Sixteen sim machines each sent about 10,000 messages a second, half of them scenes, and their lanes ran 190 ms behind the seals. The doors shut at 89,600.

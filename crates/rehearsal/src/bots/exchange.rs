@@ -8,12 +8,14 @@ use std::time::Duration;
 
 use quayside_wire::Time;
 
-use super::trunks::{Arrival, Trunks};
+use super::trunks::{Arrival, Mark, Trunks};
 use super::wheel::Slot;
 
 /// Between shared machines a packet costs as much as 50 KB in it do, so all that is for one machine leaves together.
 const WRITE_EVERY: Duration = Duration::from_millis(10);
 const READ_EVERY: Duration = Duration::from_millis(3);
+/// On one trunk. A packet for a relay then waits behind a quarter of a megabyte at most, however many bots want to move.
+const MOST_BOTS_UNDER_WAY: usize = 8;
 /// No player has this number. A letter to it says that its part's bots have nothing left to wait for.
 const SETTLED: u32 = 0;
 
@@ -25,6 +27,8 @@ pub struct Exchange {
     mailboxes: Vec<Mutex<Slot<u32>>>,
     outbox: Mutex<Outbox>,
     office: Mutex<Office>,
+    /// By part: how many more bots may set out for it.
+    passes: Vec<AtomicUsize>,
     script_ends: Time,
     unsettled_groups: AtomicUsize,
     is_over: AtomicBool,
@@ -40,6 +44,8 @@ struct Office {
     write_due: Time,
     /// By part.
     has_settled: Vec<bool>,
+    /// Up to the letters which say that this part has.
+    last_word: Option<Mark>,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -66,7 +72,9 @@ impl Exchange {
                 read_due,
                 write_due,
                 has_settled: vec![false; parts],
+                last_word: None,
             }),
+            passes: (0..parts).map(|_| MOST_BOTS_UNDER_WAY.into()).collect(),
             script_ends,
             unsettled_groups: group_count.into(),
             is_over: false.into(),
@@ -94,6 +102,11 @@ impl Exchange {
         }
     }
 
+    /// Says whether a bot may set out for that part now. Until then it plays on where it is.
+    pub fn take_pass(&self, part: u16) -> bool {
+        self.passes[usize::from(part)].fetch_update(SeqCst, SeqCst, |passes| passes.checked_sub(1)).is_ok()
+    }
+
     fn deliver(&self, player: u32, letter: &[u8]) {
         let group = self.groups.get(player as usize).expect("every part plays the same scenario");
         lock(&self.mailboxes[usize::from(*group)]).push(player, letter);
@@ -113,7 +126,7 @@ impl Exchange {
     /// so a trunk that fails during the script ends the bots.
     pub fn serve(&self, now: Time) -> io::Result<()> {
         let Ok(mut office) = self.office.try_lock() else { return Ok(()) };
-        let Office { trunks, leaving, read_due, write_due, has_settled } = &mut *office;
+        let Office { trunks, leaving, read_due, write_due, has_settled, last_word } = &mut *office;
         let is_writing = now >= *write_due;
         if is_writing {
             *write_due = now + (WRITE_EVERY - Duration::from_micros(now.0 % WRITE_EVERY.as_micros() as u64));
@@ -122,8 +135,14 @@ impl Exchange {
             std::mem::swap(leaving, &mut lock(&self.outbox));
             let others = (0..has_settled.len() as u16).filter(|&part| settles && part != self.part);
             others.for_each(|part| leaving.push((part, SETTLED), &[]));
-            leaving.iter().try_for_each(|((part, player), letter)| trunks.post(part, player, letter))?;
+            leaving.iter().for_each(|((part, player), letter)| trunks.post(part, player, letter));
             leaving.clear();
+            if settles {
+                *last_word = Some(trunks.mark());
+            }
+            for (passes, bots) in self.passes.iter().zip(trunks.long_letters_under_way()) {
+                passes.store(MOST_BOTS_UNDER_WAY.saturating_sub(bots), SeqCst);
+            }
         }
         let mut outcome = Ok(());
         let mut hear = |arrival: Arrival| match arrival {
@@ -134,12 +153,14 @@ impl Exchange {
                 outcome = Err(io::Error::other(format!("cannot reach the bots of gate {part}: {error}")));
             }
         };
-        let all_has_left = is_writing && trunks.write(&mut hear);
+        if is_writing {
+            trunks.write(&mut hear);
+        }
         if now >= *read_due {
             *read_due = now + READ_EVERY;
             trunks.read(&mut hear)?;
         }
-        if all_has_left && !has_settled.contains(&false) {
+        if last_word.as_ref().is_some_and(|it| trunks.has_delivered(it)) && !has_settled.contains(&false) {
             self.is_over.store(true, SeqCst);
         }
         outcome

@@ -101,16 +101,16 @@ impl BotGroup<'_> {
 
     pub(super) fn send_mail(&mut self, room: &mut Mailroom) -> io::Result<()> {
         if let Some(index) = self.leaver.take() {
-            self.send_away(index, &mut room.packer)?;
+            self.send_away(index, room)?;
         }
         room.exchange.post(&mut self.board.relay.outbox);
         Ok(())
     }
 
-    fn send_away(&mut self, index: usize, packer: &mut Packer) -> io::Result<()> {
+    fn send_away(&mut self, index: usize, Mailroom { exchange, packer, .. }: &mut Mailroom) -> io::Result<()> {
         let BotGroup { clock, players, line, board, group_state, .. } = self;
         let (now, player) = (clock.now(), &mut players[index]);
-        let Some(part) = player.destination(now, group_state) else { return Ok(()) };
+        let Some(part) = player.destination(now, group_state).filter(|&part| exchange.take_pass(part)) else { return Ok(()) };
         let (mut all, mut under_way) = (Slot::default(), Slot::default());
         group_state.wheel.revise_all(|millisecond, (whose, due), bytes| {
             if *whose as usize == index && !matches!(due, Due::Nothing) {

@@ -8,7 +8,6 @@ use quayside_client::transport::{Route, Transport};
 use quayside_rehearsal::bots::{Fed, Performance, Witnesses};
 use quayside_rehearsal::feeding::Feeding;
 use quayside_rehearsal::scenario::Scenario;
-use quayside_server::priority::Priority;
 use quayside_server::recorder::wall_time;
 use quayside_server::{Config, gate, keys, misuse};
 use quayside_wire::Time;
@@ -82,7 +81,6 @@ impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         quayside_server::process::start_again_with_huge_pages();
         let performance = self.performance()?;
-        Priority::Bots.assume();
         let cannot_write =
             || misuse!("cannot make the folder {}; name another with --out", self.out.display());
         std::fs::create_dir_all(&self.out).with_context(cannot_write)?;

@@ -6,7 +6,7 @@
 //!  └───own place──────┴─────── emulated link ◀─────┴─────────┘
 //! ```
 //!
-//! A process plays one part of the crowd, in a few groups that share nothing but the record. Each has a thread.
+//! A process plays one part of the crowd, in a few groups that share nothing but the record.
 
 mod abuse;
 mod behaviour;
@@ -45,6 +45,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use quayside_client::transport::{Route, Transport, Trust};
+use quayside_server::priority::Priority;
 use quayside_wire::{TicketIssuer, Time};
 use roaring::RoaringBitmap;
 use rustix::time::{ClockId, clock_gettime};
@@ -61,13 +62,15 @@ pub use routes::Routes;
 use sockets::Sockets;
 use trunks::Trunks;
 use watch::RecordWriter;
-use workers::Post;
+use workers::{Crew, Post};
 
 /// A run that sends no more inputs than this lists them all in its record.
 const MOST_INPUTS_LISTED: f64 = 2e6;
 
 /// One player in so many is of the control.
 const CONTROL_EVERY: u64 = 50;
+
+const PLAYERS_PER_THREAD: usize = 500;
 
 /// In honest players. An abuser may send hundreds of packets a second, each by itself.
 const AN_ABUSERS_WORK: usize = 8;
@@ -137,7 +140,7 @@ impl Performance {
     }
 
     /// Plays the script, and then listens until every input has its answer, for half a minute at most.
-    /// `progress` is shown the record so far, once a second.
+    /// `progress` is shown the record so far, once a second. The calling thread is left with the bots' low priority.
     pub fn play(&self, mut progress: impl FnMut(Duration, &Record)) -> io::Result<Record> {
         let (clock, roles) = (Clock::start(), self.roles());
         let record_writer = RecordWriter::new(self.blank_record(roles.len()));
@@ -151,15 +154,19 @@ impl Performance {
                 BotGroup::new(self, (*kind, roles), record_writer.clone(), clock, &sockets[nth], mailroom);
             Post::new(group, &sockets[nth], Duration::from_millis(self.turn_ms(*kind).into()))
         };
-        let posts = &Vec::from_iter(groups.iter().enumerate().map(post));
+        let posts = Vec::from_iter(groups.iter().enumerate().map(post));
+        let crew = &Crew::new(posts, self.regulars_for(&roles), clock);
         thread::scope(|scope| {
             let spawn = |nth| {
-                thread::Builder::new()
-                    .name("bots".into())
-                    .spawn_scoped(scope, move || workers::work(posts, nth, clock))
+                // A fleet's machines have cores to spare, so a group that is late there has only been passed over.
+                let is_urgent = self.is_on_a_fleet() && !crew.is_regular(nth);
+                thread::Builder::new().name("bots".into()).spawn_scoped(scope, move || {
+                    if is_urgent { Priority::Players } else { Priority::Bots }.assume();
+                    crew.work(nth)
+                })
             };
-            // Each needs another to stand in for it.
-            let mut threads = (0..posts.len().max(2)).map(spawn).collect::<io::Result<Vec<_>>>()?;
+            let mut threads = (0..crew.threads()).map(spawn).collect::<io::Result<Vec<_>>>()?;
+            Priority::Bots.assume();
             threads.extend(Raid::new(self, &roles).map(|raid| scope.spawn(move || raid.perform(clock))));
             let (mut second, mut cpu) = (0, cpu_micros());
             while !threads.iter().all(|thread| thread.is_finished()) {
@@ -187,7 +194,7 @@ impl Performance {
             let is_apart = |role: &Role| role.decodes && (self.is_on_a_fleet() || self.relays());
             let of_kind = roles.iter().filter(|role| self.kind_of(role) == kind).cloned();
             let (apart, roles): (Vec<_>, Vec<_>) = of_kind.partition(is_apart);
-            let each = roles.len().div_ceil(self.threads_for(kind, &roles)).max(1);
+            let each = roles.len().div_ceil(self.groups_for(kind, &roles)).max(1);
             groups.extend(roles.chunks(each).map(|roles| (kind, roles.to_vec())));
             groups.extend((roles.is_empty() && self.relays()).then(|| (kind, Vec::new())));
             groups.extend((!apart.is_empty()).then_some((kind, apart)));
@@ -285,23 +292,32 @@ impl Performance {
         }
     }
 
-    /// Each thread is meant to be about half idle at 30 inputs a second, so that it is not what is measured.
-    fn threads_for(&self, kind: BotKind, roles: &[Role]) -> usize {
+    /// Each is meant to be about half idle at 30 inputs a second, so that it is not what is measured.
+    fn regulars_for(&self, roles: &[Role]) -> usize {
+        let players = if self.is_fed() { feeding::PLAYERS_PER_THREAD as usize } else { PLAYERS_PER_THREAD };
+        self.threads.map_or_else(|| self.shares_of(roles, players), NonZero::get)
+    }
+
+    /// How many shares of so many `players` they make, with no more than one for each core.
+    fn shares_of(&self, roles: &[Role], players: usize) -> usize {
         let work = |role: &Role| if role.may_abuse(&self.scenario) { AN_ABUSERS_WORK } else { 1 };
-        let players: usize = roles.iter().map(work).sum();
-        let players_per_thread = match kind {
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        roles.iter().map(work).sum::<usize>().div_ceil(players).clamp(1, cores)
+    }
+
+    fn groups_for(&self, kind: BotKind, roles: &[Role]) -> usize {
+        let players_per_group = match kind {
             BotKind::Lean if self.is_fed() => feeding::PLAYERS_PER_THREAD as usize,
             // A shared machine may lose half of its time to its host, or be sent half as many again from those that do.
             BotKind::Lean if self.is_on_a_fleet() => 250,
-            BotKind::Lean => 500,
+            BotKind::Lean => PLAYERS_PER_THREAD,
             BotKind::Control => 250,
         };
-        let cores = thread::available_parallelism().map_or(1, NonZero::get);
         let asked = self.threads.filter(|_| kind == BotKind::Lean);
-        asked.map_or(players.div_ceil(players_per_thread).clamp(1, cores), NonZero::get)
+        asked.map_or_else(|| self.shares_of(roles, players_per_group), NonZero::get)
     }
 
-    /// How often a thread wakes. What it reads has waited up to this long, and that counts against the venue.
+    /// How often a group has a turn. What it reads has waited up to this long, and that counts against the venue.
     fn turn_ms(&self, kind: BotKind) -> u8 {
         if kind == BotKind::Lean { 2 } else { 1 }
     }

@@ -161,7 +161,11 @@ impl Trunks {
 
     fn add(&mut self, mut stream: TcpStream, part: Option<u16>) -> io::Result<usize> {
         stream.set_nodelay(true)?;
-        self.poll.registry().register(&mut stream, Token(self.connections.vacant_key()), Interest::READABLE)?;
+        self.poll.registry().register(
+            &mut stream,
+            Token(self.connections.vacant_key()),
+            Interest::READABLE,
+        )?;
         let (unsent, heading, piece) = Default::default();
         Ok(self.connections.insert(Connection { stream, part, unsent, heading, piece }))
     }
@@ -214,7 +218,12 @@ impl Trunks {
         }
     }
 
-    fn read_connection(&mut self, key: usize, has_ended: bool, hear: &mut impl FnMut(Arrival)) -> io::Result<()> {
+    fn read_connection(
+        &mut self,
+        key: usize,
+        has_ended: bool,
+        hear: &mut impl FnMut(Arrival),
+    ) -> io::Result<()> {
         let Trunks { trunks, connections, buffer, .. } = self;
         let Some(connection) = connections.get_mut(key) else { return Ok(()) };
         loop {
@@ -295,7 +304,8 @@ impl Trunk {
 
     /// Whatever the last connection was given may be lost with it.
     fn change_to(&mut self, connection: Option<usize>) {
-        (self.in_use, self.given, self.receipted, self.unanswered_writes) = (connection, self.confirmed, 0, 0);
+        (self.in_use, self.given, self.receipted, self.unanswered_writes) =
+            (connection, self.confirmed, 0, 0);
     }
 
     /// Says whether it is time to dial afresh, and whether there are letters or a receipt to write.
@@ -310,7 +320,8 @@ impl Trunk {
     }
 
     fn give(&mut self, own_part: u16, unsent: &mut Vec<u8>) {
-        let heading: Heading = [own_part.into(), self.received, self.given, self.posted()].map(u64::to_le_bytes);
+        let heading: Heading =
+            [own_part.into(), self.received, self.given, self.posted()].map(u64::to_le_bytes);
         unsent.extend_from_slice(heading.as_flattened());
         unsent.extend_from_slice(&self.unconfirmed[(self.given - self.confirmed) as usize..]);
         (self.given, self.receipted, self.owing_writes) = (self.posted(), self.received, 0);
@@ -326,7 +337,13 @@ impl Trunk {
     }
 
     /// Another connection may have brought some of these bytes already.
-    fn receive(&mut self, from: u16, start: u64, bytes: &[u8], hear: &mut impl FnMut(Arrival)) -> io::Result<()> {
+    fn receive(
+        &mut self,
+        from: u16,
+        start: u64,
+        bytes: &[u8],
+        hear: &mut impl FnMut(Arrival),
+    ) -> io::Result<()> {
         let news = bytes.get((self.received - start) as usize..).unwrap_or_default();
         self.received += news.len() as u64;
         self.unread.extend_from_slice(news);
@@ -382,7 +399,11 @@ mod tests {
                 let far = TcpStream::connect(self.to).unwrap();
                 for (from, to) in [(&near, &far), (&far, &near)] {
                     from.set_nonblocking(true).and(to.set_nodelay(true)).unwrap();
-                    self.ways.push((from.try_clone().unwrap(), to.try_clone().unwrap(), rng.usize(..100_000)));
+                    self.ways.push((
+                        from.try_clone().unwrap(),
+                        to.try_clone().unwrap(),
+                        rng.usize(..100_000),
+                    ));
                 }
             }
             for (from, to, share) in self.ways.iter_mut().filter(|way| way.2 > 0) {

@@ -99,3 +99,45 @@ fn node_of(part: &Address) -> Option<NodeId> {
         _ => None,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quayside_server::config::{Ports, Size};
+    use quayside_wire::Time;
+
+    use super::*;
+    use crate::scenario::Scenario;
+
+    #[test]
+    fn the_machine_of_a_kind_of_part_is_struck_whole() {
+        let (size, hosts) =
+            (Size::for_machines(6, 12, 100, None), ["a", "b", "c", "d", "e", "f"].map(String::from));
+        let mut config = Config::new("cluster.toml".into(), size.layout());
+        config.place(size, Ports::on_hosts(&hosts, 7400)).unwrap();
+        let kinds: [(_, fn(&&Address) -> bool); 3] = [
+            ("log-machine", |part| matches!(part, Address::Log(..))),
+            ("sim-machine", |part| matches!(part, Address::Sim(_))),
+            ("gate-machine", |part| matches!(part, Address::Gate(_))),
+        ];
+        for (target, is_of_kind) in kinds {
+            let text = format!(
+                "duration_s = 9\ncrowd = [{{ count = 1, spawn = 'pit' }}]\n\
+                 fault = [{{ at_s = 1, do = 'kill', target = '{target}', pick = 'busiest' }}]"
+            );
+            let fault = Scenario::parse("show.toml".as_ref(), &text).unwrap().faults[0];
+            let wanted = *config.parts.keys().rfind(is_of_kind).unwrap();
+            let state = |part| PartState {
+                is_running: true,
+                leads_since: (part == wanted).then_some(Time(1)),
+                cpu_lately: Duration::from_secs((part == wanted).into()),
+                ..PartState::default()
+            };
+            let parts = config.parts.keys().map(|&part| (part, state(part))).collect();
+            let victims =
+                choose(&fault, &config, &parts, &[], |_| false, (&mut fastrand::Rng::with_seed(1), 0));
+            let machine = Vec::from_iter(config.parts_on(config.parts[&wanted].machine));
+            assert!(machine.len() > 1);
+            assert_eq!(victims, Some(vec![machine]), "{target}");
+        }
+    }
+}

@@ -1,4 +1,4 @@
-//! A group: those bots that one thread plays. It turns every millisecond or two: reads what has come, does what is due, and sends.
+//! A group: bots that one thread at a time plays. It turns every millisecond or two: reads what has come, does what is due, and sends.
 
 mod moving;
 
@@ -61,6 +61,15 @@ impl GroupState<'_> {
     /// Has a copy of the packet that has been built come out of a player's link.
     pub fn carry(&mut self, at: Time, player: u32, due: Due) {
         self.wheel.push(at.0 / 1000, (player, due), &self.packet);
+    }
+
+    /// Moves that millisecond's batch into `slot`. Both are due, and the kernel takes one large batch for less than two small.
+    fn take_batch(&mut self, millisecond: u64, slot: &mut Slot<(u32, Due)>) {
+        self.wheel.revise(millisecond, |(whose, due), bytes| {
+            if matches!(due, Due::Up(_, Company::Batch)) {
+                slot.push((*whose, std::mem::replace(due, Due::Nothing)), bytes);
+            }
+        });
     }
 
     /// The packets that wait for a player's `moment`, and had come through their link `by` this time.
@@ -168,8 +177,13 @@ impl<'a> BotGroup<'a> {
     fn do_what_is_due(&mut self, slot: &mut Slot<(u32, Due)>) -> io::Result<bool> {
         let present = self.clock.now().0 / 1000;
         let last = self.line.next_moment().0 / 1000 + MOST_SCRIPT_BEFORE_LINKS;
+        let mut is_first_of_two = true;
         while let Some(millisecond) = self.group_state.wheel.take(present, slot) {
             slot.prefetch();
+            if is_first_of_two && millisecond < present {
+                self.group_state.take_batch(millisecond + 1, slot);
+            }
+            is_first_of_two = !is_first_of_two;
             self.send(slot);
             self.line.take_turns_through(millisecond.min(last), &mut self.turns);
             self.play(slot, Time(millisecond * 1000 + 500))?;

@@ -107,10 +107,16 @@ impl BotGroup<'_> {
         Ok(())
     }
 
-    fn send_away(&mut self, index: usize, Mailroom { exchange, packer, .. }: &mut Mailroom) -> io::Result<()> {
+    fn send_away(
+        &mut self,
+        index: usize,
+        Mailroom { exchange, packer, .. }: &mut Mailroom,
+    ) -> io::Result<()> {
         let BotGroup { clock, players, line, board, group_state, .. } = self;
         let (now, player) = (clock.now(), &mut players[index]);
-        let Some(part) = player.destination(now, group_state).filter(|&part| exchange.take_pass(part)) else { return Ok(()) };
+        let Some(part) = player.destination(now, group_state).filter(|&part| exchange.take_pass(part)) else {
+            return Ok(());
+        };
         let (mut all, mut under_way) = (Slot::default(), Slot::default());
         group_state.wheel.revise_all(|millisecond, (whose, due), bytes| {
             if *whose as usize == index && !matches!(due, Due::Nothing) {

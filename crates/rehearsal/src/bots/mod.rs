@@ -308,8 +308,8 @@ impl Performance {
     fn groups_for(&self, kind: BotKind, roles: &[Role]) -> usize {
         let players_per_group = match kind {
             BotKind::Lean if self.is_fed() => feeding::PLAYERS_PER_THREAD as usize,
-            // A shared machine may lose half of its time to its host, or be sent half as many again from those that do.
-            BotKind::Lean if self.is_on_a_fleet() => 250,
+            // A group can use only one core, of which a shared machine's host may take three quarters.
+            BotKind::Lean if self.is_on_a_fleet() => 170,
             BotKind::Lean => PLAYERS_PER_THREAD,
             BotKind::Control => 250,
         };

@@ -130,6 +130,13 @@ impl Trunks {
     fn write_trunk(&mut self, part: u16) -> io::Result<()> {
         let trunk = &mut self.trunks[usize::from(part)];
         let (is_stuck, has_something_to_say) = trunk.count_a_write();
+        if is_stuck {
+            tracing::warn!(
+                part,
+                bytes = trunk.unconfirmed.len(),
+                "a gate's bots confirm no letters; dialling them afresh"
+            );
+        }
         let key = match trunk.in_use {
             Some(key) if !is_stuck => key,
             _ if is_stuck || has_something_to_say => self.dial(part)?,

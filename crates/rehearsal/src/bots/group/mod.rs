@@ -35,6 +35,8 @@ const MOST_SCRIPT_BEFORE_LINKS: u64 = 8;
 const MOST_CATCHING_UP_IN_A_TURN: Duration = Duration::from_millis(2);
 /// And goes back to its script after this much reading, so that players are not taken for silent.
 const MOST_READING_IN_A_TURN: Duration = Duration::from_millis(30);
+/// So many milliseconds' packets leave together, if all are due. A player's inputs are further apart, and so share no packet.
+const MOST_IN_A_BATCH: u64 = 16;
 
 /// What a group's players share, apart from their connections.
 pub struct GroupState<'a> {
@@ -101,9 +103,8 @@ pub struct BotGroup<'a> {
     group_state: GroupState<'a>,
     /// If connections are relayed.
     mailroom: Option<Mailroom<'a>>,
-    /// A player who is to move to another machine. One goes in each turn, so that a gate which sends everybody away holds up
-    /// neither the script nor a trunk.
-    leaver: Option<usize>,
+    /// Those of this turn's players who are to move to another machine.
+    leavers: Vec<usize>,
 }
 
 impl<'a> BotGroup<'a> {
@@ -146,7 +147,7 @@ impl<'a> BotGroup<'a> {
             turns: Vec::new(),
             board,
             mailroom,
-            leaver: None,
+            leavers: Vec::new(),
             slot: Slot::default(),
             group_state,
         }
@@ -177,13 +178,13 @@ impl<'a> BotGroup<'a> {
     fn do_what_is_due(&mut self, slot: &mut Slot<(u32, Due)>) -> io::Result<bool> {
         let present = self.clock.now().0 / 1000;
         let last = self.line.next_moment().0 / 1000 + MOST_SCRIPT_BEFORE_LINKS;
-        let mut is_first_of_two = true;
+        let mut batched = 0;
         while let Some(millisecond) = self.group_state.wheel.take(present, slot) {
             slot.prefetch();
-            if is_first_of_two && millisecond < present {
-                self.group_state.take_batch(millisecond + 1, slot);
+            if millisecond > batched {
+                batched = present.min(millisecond + MOST_IN_A_BATCH - 1);
+                (millisecond + 1..=batched).for_each(|later| self.group_state.take_batch(later, slot));
             }
-            is_first_of_two = !is_first_of_two;
             self.send(slot);
             self.line.take_turns_through(millisecond.min(last), &mut self.turns);
             self.play(slot, Time(millisecond * 1000 + 500))?;
@@ -202,7 +203,7 @@ impl<'a> BotGroup<'a> {
 
     /// Each player hears what is `due_at` this time just before its turn, when it is in the cache anyway.
     fn play(&mut self, slot: &Slot<(u32, Due)>, due_at: Time) -> io::Result<()> {
-        let BotGroup { clock, players, board, group_state, turns, incoming, line, leaver, .. } = self;
+        let BotGroup { clock, players, board, group_state, turns, incoming, line, leavers, .. } = self;
         let first = turns.first().map_or(0, |&(_, index)| index);
         let place_in_line = |index: usize| line.turns_between(first, index);
         incoming.clear();
@@ -233,7 +234,7 @@ impl<'a> BotGroup<'a> {
             }
             player.play_through(tick, (now, due_at), board, group_state)?;
             if player.destination(now, group_state).is_some() {
-                *leaver = Some(index);
+                leavers.push(index);
             }
         }
         for (_, ((index, due), bytes)) in incoming {

@@ -13,6 +13,7 @@ use crate::bots::saved::Packer;
 use crate::bots::sockets::Finding;
 use crate::bots::switchboard::{ConnectionSeat, LineId};
 use crate::bots::wheel::{Slot, Wheel};
+use crate::record::MOST_BEHIND;
 
 pub struct Mailroom<'a> {
     exchange: &'a Exchange,
@@ -90,6 +91,9 @@ impl BotGroup<'_> {
             for ((on, at, what), packet) in due.iter() {
                 if self.board.run_errand(on, what, packet) && what == Errand::Send {
                     self.group_state.watch.relay_delay(now.since(at));
+                    if now > at + MOST_BEHIND {
+                        tracing::warn!(on.line.player, late = ?now.since(at), "a packet was relayed so late that the run is void");
+                    }
                     if now > at + TICK {
                         self.board.relay.tell(on, now, Finding::RelayedLate(at), &[]);
                     }
@@ -100,7 +104,8 @@ impl BotGroup<'_> {
     }
 
     pub(super) fn send_mail(&mut self, room: &mut Mailroom) -> io::Result<()> {
-        if let Some(index) = self.leaver.take() {
+        // A group that is short of time has few turns, and each bot that leaves it is a relief.
+        while let Some(index) = self.leavers.pop() {
             self.send_away(index, room)?;
         }
         room.exchange.post(&mut self.board.relay.outbox);

@@ -92,7 +92,7 @@ impl Player {
     #[inline]
     pub fn destination(&self, now: Time, group_state: &GroupState) -> Option<u16> {
         let Call { connection_seat: on, is_open, .. } = self.call?;
-        let is_elsewhere = is_open && on.is_relayed(group_state.performance.part as u16);
+        let is_elsewhere = is_open && !self.has_moved && on.is_relayed(group_state.performance.part as u16);
         (is_elsewhere && self.crowd_drawer.is_none() && now + NO_MOVES_WITHIN < group_state.end)
             .then_some(on.gate)
     }

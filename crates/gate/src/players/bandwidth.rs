@@ -378,7 +378,7 @@ impl BandwidthBudget {
     /// The most that keeps each second within the budget as it arrives, with a full bucket on top.
     fn rate_that_may_bunch(&self, has_headroom: bool) -> usize {
         let ms = 1_000 + usize::from(self.bunched_ms) + if has_headroom { UNTOLD_BUNCH_MS } else { 0 };
-        (self.budget() - self.depths()[0] - self.for_stalls()) * 1_000 / ms
+        THINNEST.max((self.budget() - self.depths()[0] - self.for_stalls()) * 1_000 / ms)
     }
 
     #[inline]
@@ -502,6 +502,14 @@ mod tests {
             }
             assert!((36_000..=bytes_a_second(300)).contains(&arrived), "{arrived} with {told_ms} ms");
         }
+    }
+
+    #[test]
+    fn no_bunch_takes_the_pace_under_what_the_nearest_need() {
+        let mut traffic = BandwidthBudget::new(Time(0), Share::Primary);
+        traffic.set_limits(100, None);
+        traffic.note_bunch(Time(0), 600, || (0, Duration::ZERO));
+        assert_eq!(traffic.widest(), THINNEST);
     }
 
     #[test]

@@ -188,11 +188,12 @@ impl Session {
     }
 
     /// The player's own gate may be cut off from their shard, and then only the partner keeps their intent from lapsing.
-    /// It is sent something that draws no reply.
+    /// It is sent something that draws no reply, unless inputs are being accepted.
     fn partners_keepalive_due(&self) -> Duration {
-        let is_active = self.inputs.as_ref().is_some_and(Inputs::is_active);
-        let call = self.standby.call.filter(|call| is_active && call.is_seated());
-        call.map_or(NEVER, |call| call.last_sent + KEEPALIVE_AFTER)
+        let inputs = self.inputs.as_ref().filter(|inputs| inputs.is_active());
+        let call = self.standby.call.filter(|call| call.is_seated());
+        call.zip(inputs)
+            .map_or(NEVER, |(call, inputs)| call.last_sent.max(inputs.reported()) + KEEPALIVE_AFTER)
     }
 
     fn tells_partner_of_cues(&self) -> bool {

@@ -50,6 +50,8 @@ const MOST_ASKED_OF_A_SLOW_LOG: usize = 32;
 const WORDS_REMEMBERED: usize = 512;
 /// The least time between an input and its being made again, in case that is refused too.
 const REMAKE_GAP: Duration = Duration::from_millis(100);
+/// A gate tells the shards this often whom it has heard, so it may fail with that much untold.
+const GATES_REPORT_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Acted {
@@ -119,6 +121,8 @@ pub struct Inputs {
     wanted: Wanted,
     holding: Holding,
     highest_answered: InputNumber,
+    /// When the latest input was made that has been accepted.
+    accepted: Option<Duration>,
     /// By number.
     unanswered: VecDeque<Unanswered>,
     /// The last moment at which a repeat of the unsent ones would still be in time.
@@ -152,6 +156,7 @@ impl Inputs {
             wanted: Wanted::Nothing,
             holding: Holding::new(welcome.last_input),
             highest_answered: welcome.last_input,
+            accepted: None,
             unanswered: VecDeque::new(),
             last_chance: NEVER,
             repeat_at: NEVER,
@@ -188,6 +193,11 @@ impl Inputs {
     /// Whether the latest input asks the body to move.
     pub fn is_active(&self) -> bool {
         self.last.intent.is_active()
+    }
+
+    /// When the player's shard is known to have heard of them: a gate that had an input accepted was in touch with it.
+    pub fn reported(&self) -> Duration {
+        self.accepted.map_or(Duration::ZERO, |acted| acted.saturating_sub(GATES_REPORT_EVERY))
     }
 
     pub fn last_number(&self) -> InputNumber {
@@ -291,6 +301,7 @@ impl Inputs {
     ) -> Option<(Stamped, Duration)> {
         let (input, acted) = self.cross_off(number)?;
         self.highest_answered = self.highest_answered.max(number);
+        self.accepted = self.accepted.max(matches!(answer, Answer::Accepted(_)).then_some(acted));
         if now >= acted.saturating_add(self.patience) {
             self.wary_until = now + WARY_FOR;
         }

@@ -39,6 +39,24 @@ fn a_far_players_partner_hears_them_twice_a_second_while_they_hold_a_key() {
 }
 
 #[test]
+fn a_partner_gets_only_pings_while_inputs_are_accepted_and_hears_the_player_soon_after_the_last() {
+    let mut stage = walking();
+    let [before, after] = [5, 60].map(|inputs| {
+        for _ in 0..inputs {
+            act(&mut stage, WALK);
+            stage.play(ms(100), 0);
+        }
+        stage.packets_to_standby
+    });
+    assert!(after - before <= 4, "{} packets in 6 s", after - before);
+    for within_ms in [410, 510, 510] {
+        let sent = stage.packets_to_standby;
+        stage.play(ms(within_ms), 0);
+        assert!(stage.packets_to_standby > sent, "the partner has heard nothing");
+    }
+}
+
+#[test]
 fn a_stop_that_is_made_while_the_ticket_is_being_renewed_is_not_lost() {
     let mut stage = walking();
     assert!(stage.close(Reason::BadTicket));

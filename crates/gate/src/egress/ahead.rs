@@ -32,10 +32,3 @@ impl LookAhead {
         }
     }
 }
-
-/// For a frame that is out of the order.
-pub fn fetch_one(players: &Players, nth: usize, tick: Tick) {
-    players.prefetch_in_order(nth);
-    players.prefetch_history(nth, tick);
-    players.in_order(nth).and_then(|row| row.viewer.as_deref()).inspect(|viewer| viewer.prefetch());
-}

@@ -248,12 +248,6 @@ impl Players {
         }
     }
 
-    /// It reads none of their rows.
-    #[inline]
-    pub fn may_be_owed_by(&self, slot: Slot, time: Time) -> bool {
-        self.owed_by[slot.0 as usize] <= time
-    }
-
     /// Must follow whatever brings a player's `owed_by` forward, and may follow whatever puts it off.
     #[inline]
     pub fn note_owed_by(&mut self, slot: Slot, owed_by: Time) {

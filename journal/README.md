@@ -134,6 +134,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [The way of an input](the-way-of-an-input.md): each stage of an answer and of its showing, three waits that were taken out, and ten changes that did not pay.
 - [What is left of a frontend](what-is-left-of-a-frontend.md): why tuning cannot give half as many players again for a core.
 - [A gate among forty thousand](a-gate-among-forty-thousand.md): a cheaper indexer, a sweep that fell behind, and districts' keys made from parts.
+- [Packets by kind](packets-by-kind.md): what a player's 107 packets a second are, the one kind that could go, and ten changes to a frontend that gained nothing.
 - [The last player](the-last-player.md): final ticks, the ceiling and the whole crowd when single threads stall.
 - [A gate's last core](a-gates-last-core.md): prefetches that did not arrive, and what a player's packets are.
 - [The far crowd, with room](the-far-crowd-with-room.md): lines that only lose packets, ticks that come late, bends in place of a full line, and a district for everyone.

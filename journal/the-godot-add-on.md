@@ -35,6 +35,8 @@ No recorded crowd can be fed to the C library, so 40,000 real bodies have not be
 - **`renew` said that the session was over** if nothing had been connected to `renewal_needed` before the join. It now says what to do.
 - **The first headless import crashed at its end.** That is the engine's: its issue 111048 reports it of other extensions. The check opens the editor in a window.
 - **The player was hidden in a pit,** with 98 pixels showing. The example draws them taller.
+- **With four clusters at once on six shared cores, 2 of 9 checks failed.** Both waited in vain at a join, probably at shut doors, and one had also
+  found the player off the floor, for a reason that is not known. The check now queues, and says what it heard when it gives up.
 
 A script on the client's node would replace its `_process`, so it runs on the engine's internal notification. The library is linked with `nodelete`,
 because the engine unloads it while a client's threads may be running. That is a precaution: no crash was seen.

@@ -31,7 +31,7 @@ class Scripted:
 
 func _initialize() -> void:
 	Engine.max_fps = 60
-	create_timer(PATIENCE_SECONDS).timeout.connect(func() -> void: quit(2))
+	create_timer(PATIENCE_SECONDS).timeout.connect(give_up)
 	await process_frame
 	var client := Scripted.new()
 	root.add_child(client)
@@ -67,8 +67,11 @@ func check_admissions(client: QuaysideClient) -> void:
 
 
 func check_playing(client: Scripted) -> void:
-	# At the back of the plaza, where nobody pushes.
-	expect(client.join(await admit({number = 1, name = "Zoë", area = [4, 100, 8, 104]})), "it starts to join")
+	# At the back of the plaza, where nobody pushes. It queues, as a cluster that is short of cores shuts its doors.
+	expect(
+		client.join(await admit({number = 1, name = "Zoë", area = [4, 100, 8, 104]}), true),
+		"it starts to join"
+	)
 	client.watch(true)
 	var body: int = (await next("joined"))[1]
 	await until(func() -> bool: return client.get_body_count() > bots and client.get_ground().has_surface())
@@ -91,7 +94,9 @@ func check_playing(client: Scripted) -> void:
 		await until_still(client)
 		var ahead: Vector3 = -client.get_body(0).transform.basis.z.normalized()
 		expect(ahead.dot(way) > 0.99, "after a metre the player stops, and still looks that way")
-	expect(client.floor_under(feet(client)) == feet(client).y, "the player stands on the floor")
+	expect(
+		client.floor_under(feet(client)) == feet(client).y, "the player is on the floor: %s" % feet(client)
+	)
 
 	var tick := client.get_tick()
 	paused = true
@@ -145,7 +150,7 @@ func check_show(client: QuaysideClient) -> void:
 func check_leaving(client: QuaysideClient) -> void:
 	var body: int = client.get_body(0).id
 	var admission := await admit({number = 1})
-	client.left.connect(client.join.bind(admission), CONNECT_ONE_SHOT)
+	client.left.connect(client.join.bind(admission, true), CONNECT_ONE_SHOT)
 	client.leave()
 	refuses(client, client.act({}), "session is over")
 	await next("left")
@@ -158,6 +163,7 @@ func check_doors(client: QuaysideClient) -> void:
 	client.join(admission)
 	var why: String = (await next("turned_away"))[1]
 	expect("closed" in why, "at closed doors a player is turned away: " + why)
+	heard.clear()
 	client.join(admission, true)
 	expect((await next("queued"))[1] == 1, "or is first in the queue")
 	quayside("operate open-doors")
@@ -169,7 +175,7 @@ func check_renewal(client: QuaysideClient) -> void:
 	var ticket := "ticket --admission --player singer --role performer --valid-s "
 	var renew := func() -> void: client.renew(JSON.parse_string(quayside(ticket + "3600")))
 	client.renewal_needed.connect(renew)
-	client.join(JSON.parse_string(quayside(ticket + "10")))
+	client.join(JSON.parse_string(quayside(ticket + "10")), true)
 	await next("joined")
 	await create_timer(15).timeout
 	var request := client.act({})
@@ -219,6 +225,11 @@ func print_cost(crowd: QuaysideCrowd) -> void:
 	costs.sort()
 	var counts := [crowd.client.get_body_count(), crowd.multimesh.instance_count, costs[15] / 1000.0]
 	print("%d bodies in a buffer for %d: %.3f ms a frame on the game's thread" % counts)
+
+
+func give_up() -> void:
+	print("FAILED: it waited in vain. These signals were never looked at: ", heard)
+	quit(2)
 
 
 func expect(is_so: bool, promise: String) -> void:

@@ -166,6 +166,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [A path that bunches](a-path-that-bunches.md): why players received more than their budget, and why only they can measure that.
 - [Slack under the ceiling](slack-under-the-ceiling.md): three guards of the far crowd that stalling machines had missed.
 - [A slow gate](a-slow-gate.md): one measure of lag against a gate's partners, which moves newcomers, partners and players.
+- [Hedged inputs](hedged-inputs.md): players of a gate that has stalled send each input to their partner too, which answers it; and why no scene is held back.
 - [Relieving a gate](relieving-a-gate.md): moving players off a slow machine.
 - [A starved gate](a-starved-gate.md): joins that got no answer, and a loop that woke itself.
 - [Spells of slowness](spells-of-slowness.md): a gate that was three times slower sent a sixth of its frames.

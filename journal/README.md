@@ -229,6 +229,8 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Bots that read on a thread of their own](bots-read-on-their-own-thread.md): built, and taken out.
 - [Cheaper bots](bots-at-a-third.md): our own QUIC and batches, with a control that keeps them honest.
 - [Bots that stand in for each other](bots-that-stand-in.md): what can be done when a host stops one core.
+- [Bots that wake less](bots-that-wake-less.md): two threads play all groups, and others help only a late one. Why bots fall behind on a starved machine.
+- [Trunks that redial](trunks-that-redial.md): what held a relay up for five seconds, and what did not.
 - [The bill, and slow hardware](the-bill-and-slow-hardware.md): a show's cost in its report, and conditions that excuse nothing.
 - [A share of 191%](a-share-of-191-percent.md): two sides of a figure that were counted apart.
 - [What the audit takes off](what-the-audit-takes-off.md): a check that was changed after it was missed.

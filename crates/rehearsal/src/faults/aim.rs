@@ -114,7 +114,8 @@ mod tests {
             (Size::for_machines(6, 12, 100, None), ["a", "b", "c", "d", "e", "f"].map(String::from));
         let mut config = Config::new("cluster.toml".into(), size.layout());
         config.place(size, Ports::on_hosts(&hosts, 7400)).unwrap();
-        let kinds: [(_, fn(&&Address) -> bool); 3] = [
+        type Is = fn(&&Address) -> bool;
+        let kinds: [(_, Is); 3] = [
             ("log-machine", |part| matches!(part, Address::Log(..))),
             ("sim-machine", |part| matches!(part, Address::Sim(_))),
             ("gate-machine", |part| matches!(part, Address::Gate(_))),

@@ -173,6 +173,21 @@ fn no_budget_is_passed_while_a_partner_answers_every_input() {
 }
 
 #[test]
+fn a_players_own_gate_sends_as_much_less_as_their_partner_sends_in_answers() {
+    let [plain, hedged] = [false, true].map(|is_hedging| {
+        let mut pair = Pair::new();
+        pair.is_hedging = is_hedging;
+        pair.run(ms(4_000));
+        pair.gates.each_ref().map(|rig| {
+            let packets = rig.packets.iter().filter(|it| it.1 == ConnectionId(1));
+            packets.map(|it| it.2.len() + OVERHEAD).sum::<usize>()
+        })
+    });
+    assert!(hedged[1] > plain[1] + 9_000, "the partner hardly answered: {hedged:?}");
+    assert!(hedged[0] + hedged[1] <= plain[0] + plain[1], "{hedged:?} against {plain:?}");
+}
+
+#[test]
 fn a_partner_answers_hedged_inputs_at_once_and_their_own_gate_only_with_frames() {
     let mut pair = Pair::new();
     pair.is_hedging = true;

@@ -508,3 +508,4 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [A performer kept their place in a full house as a fan](bug-a-performer-returns-as-a-fan.md)
 - [Samples that went nowhere, and bodies that outlived their client](bug-samples-that-went-nowhere.md)
 - [An id that was copied from `operate` named another player](bug-an-escaped-id-was-another.md)
+- [The concert's test waited at a shut door](bug-the-concert-test-at-a-shut-door.md)

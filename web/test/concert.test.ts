@@ -73,6 +73,14 @@ beforeAll(async () => {
 });
 afterAll(() => Promise.all([browser?.close(), demo?.stop()]));
 
+/** Runs in the page. Drawing in software can overload a busy computer's venue, which would then keep this very page out. */
+function drawOnlyOnceInside(): void {
+  const request = requestAnimationFrame;
+  const drawIfInside = (draw: FrameRequestCallback): number =>
+    request((now) => (typeof quayside === "object" && quayside.world.venue ? draw(now) : drawIfInside(draw)));
+  window.requestAnimationFrame = drawIfInside;
+}
+
 /** As a phone does: over TLS, with the certificate accepted. The test fails if the page has an error. */
 async function visit(query: string): Promise<Page> {
   const viewport = { width: 320, height: 480 };
@@ -82,6 +90,7 @@ async function visit(query: string): Promise<Page> {
   page.on("pageerror", (error) => complaints.push(String(error)));
   page.on("console", (it) => it.text().includes("THREE.") && complaints.push(it.text()));
   onTestFinished(async () => (await page.close(), expect(complaints).toEqual([])));
+  await page.addInitScript(drawOnlyOnceInside);
   await page.goto(`${demo.outerUrl}/venue/?quality=0&${query}`);
   return page;
 }

@@ -346,3 +346,8 @@ And what breaks first at 100,000, now that shedding stops when it no longer help
   We left it: to remember a replica's lag from when it led would keep the lead from a machine that has recovered.
 - **The whole show** missed its guards mostly in half a minute, in which one gate's machine lost a third to a half of its time. Relays were held up for 5 s again.
 - **At 100,000 the machines were too small.** The log's, with two replicas on three cores, were nearly 90% busy, and sealed at 367 ms. Sixteen sim machines each sent about 10,000 messages a second, half of them scenes, and their lanes ran 190 ms behind the seals. The doors shut at 89,600.
+
+## The twentieth question
+
+Most slow answers are shared by a whole shard, and home shards have made shards cheap for gates. Do eight shards of 5,000 answer sooner than four of 10,000, and what do they cost?
+And do [hedged inputs](hedged-inputs.md) help on real hosts, where they also add to the log's load? Both turn on hosts that stall, which one computer lacks. One set plays eight shards, four, the build before hedging, and eight again.

@@ -169,7 +169,10 @@ fn the_ceiling_holds_while_partners_wrongly_think_each_other_dead() {
     let shows = shows(3, |seed| {
         let (hears, is_heard) = cases[seed as usize];
         let faults = vec![strike(seed, Harm::LosePartners { hears, is_heard }, 0, 5000, 2500)];
-        crowded(steady(seed, faults))
+        // With an answer to send in every tick, the second is full by more than a new deal changes.
+        let mut script = crowded(steady(seed, faults));
+        script.habits.eager = true;
+        script
     });
     assert_final_state_was_on_time("estranged", &shows);
     for show in shows {

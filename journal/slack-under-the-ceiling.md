@@ -55,3 +55,10 @@ The extra never had a lost piece come in time from so far. It is gone: the limit
 ## The worst frame
 
 A thread that stalls for 200 ms in each second spoils no frame of a crowd as lively as a full house, from up to 150 ms away. That is now a test, and nothing was changed for it. A stall of 1.5 s is longer than anything that a client holds in hand.
+
+## Low budgets, dealt anew
+
+Shorter headers dealt the simulator's shows anew, and two of its tests at 100 kbit met faults that are rare.
+
+- **One drain of 270 shows passed the budget, with 100.6 kbit.** In one second the old gate spent a backup's whole bucket, and then the next partner sent two welcomes from its own. As a move ends, what the player can do without now makes room for that bucket. The fullest second of the 270 is then 99.5.
+- **One show of 24 with a cut had three late cues.** Both gates sent every final tick for 4 s, and the same cues too, beside ten pongs a second. That is [bug 148](bugs/bug-148-two-sound-gates-on-a-thin-line.md), whose late cues were thus only rare. It was not mended.

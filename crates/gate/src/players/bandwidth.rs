@@ -152,6 +152,10 @@ impl BandwidthBudget {
         if (share, sharing) != (self.share, self.sharing) {
             self.tokens -= self.borrowed() as i64 * BYTE;
             self.spare -= self.for_stalls() as i64 * BYTE;
+            // The next partner begins with a full bucket, in a second for which the former gate may have emptied its own.
+            if self.sharing == Sharing::Move && self.may_be_short() {
+                self.make_up_for(now, self.depths()[1]);
+            }
             (self.share, self.sharing) = (share, sharing);
             self.work_out_rates();
         }

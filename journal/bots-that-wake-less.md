@@ -32,10 +32,12 @@ A group whose turn is 2 ms late is anybody's. A thread that must leave a late gr
 | A packet waits to be read: median, p99, ms | 1.0, 3.6 | 1.3, 3.7 |
 | Short of cores (two runs): cores | 0.85, 0.74 | 0.79, 0.75 |
 | Behind the script, p99, ms | 16, 75 | 9, 73 |
+| Far shorter (two runs): cores | 0.71, 0.72 | 0.76, 0.75 |
+| Behind the script, p99, ms | 1,267, 1,677 | 110, 108 |
 
 The gate's cost was the same. The 0.3 ms more of waiting counts against the venue.
 
-Two milliseconds' packets now share a batch, and up to sixteen if a group is late. By itself that gain was lost in the noise.
+Two milliseconds' packets now share a batch, and up to sixteen if a group is late. Without the first, bots took 1.5% more in two runs and 3% less in a third, which is within the noise. The second was not timed.
 
 ## Why bots fall behind
 

@@ -41,7 +41,7 @@ Reading the engine with this model in mind gave the rest:
 
 ## Breaking it
 
-Each of these was planted alone. The count is of the 8 tests of `crates/server/src/tests/storage` that failed.
+Each of these was planted alone. The count is of the 8 tests of `crates/store/src/tests/storage` that failed.
 
 | Dropped | Failed |
 |---|---|

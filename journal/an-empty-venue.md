@@ -19,7 +19,7 @@ To tell a gap from a hole, the archive's survey reads the file after each gap, o
 We overlooked that two courses of one world used to meet at the name of their next segment. A review put a cluster back to an idle time before a show: it wrote its own
 files into the gap, with no complaint, and the show behind them could no longer be read. An archive now lists the store before it writes after a gap.
 
-Three empty hours in the Plaza now take 6 files and 3,308 bytes (`cargo test -p quayside-server idle -- --nocapture`). A checkpoint holds its venue, so one with a large terrain takes more.
+Three empty hours in the Plaza now take 6 files and 3,308 bytes (`cargo test -p quayside-store idle -- --nocapture`). A checkpoint holds its venue, so one with a large terrain takes more.
 
 Two things are kept on purpose. Ticks are stored for 30 s after the last event, so that a pause between visitors makes no gap. And one segment an hour is stored, because `restore` starts its ticks at most a day after
 the last stored one, and `prune` needs somewhere to cut.

@@ -90,7 +90,7 @@ The tests use `moto`. Amazon's own S3 has not been tried.
 | `branches/ID.json`, `branches/ID/` | After a fork: a branch's parents and the tick at which it leaves them, and its own files, laid out as above |
 | `claims/000000000001.json` | Which branch is live, and which cluster adds to it |
 
-Each `.bin` is compressed with zstd and has a checksum, and each segment holds a hash of the one before. `crates/server/src/archive/stored.rs` has the layout.
+Each `.bin` is compressed with zstd and has a checksum, and each segment holds a hash of the one before. `crates/store/src/archive/stored.rs` has the layout.
 
 - **Old bans and calls are stored every five minutes,** once there are over 256. The checkpoints in between have only those of the last five to ten minutes. `restore` completes one from
   either of the two whole ones before it, or else from the segments. If more than five minutes of files are lost in a row, it may lack the calls of the oldest of those ticks, and says which.

@@ -28,7 +28,7 @@ In 0b08bf4 nothing named a world: no folder, no hello between parts, and no stor
    Folders that were moved look just like folders that were copied, so an operator has to say which it is, with `quayside claim`.
 5. **A hash of the segment before** in each segment, and of the last one in the log, is for a copy that cannot know that it is one, such as a snapshot of whole machines. It also shows a hole or a rollback.
 
-The check sits in `server::membership`, under every part, so no part's logic ever hears from another world. A part ends only if it is at odds with a *majority* of the control replicas, or with what they have logged, so
+The check sits in `host::membership`, under every part, so no part's logic ever hears from another world. A part ends only if it is at odds with a *majority* of the control replicas, or with what they have logged, so
 one wrong folder cannot stop the right ones.
 
 ## Generations

@@ -7,7 +7,7 @@ The manual had a table to follow by hand, the manifests were for one size, and `
 
 ## The figures
 
-All are in `crates/server/src/config/needs.rs`. *Used* is the most for one process in [two runs of the peak](../benchmarks/README.md#a-full-house), `k1` and `k2`.
+All are in `crates/host/src/config/needs.rs`. *Used* is the most for one process in [two runs of the peak](../benchmarks/README.md#a-full-house), `k1` and `k2`.
 
 | At 40,000 | Used | Given | Why |
 |---|---|---|---|

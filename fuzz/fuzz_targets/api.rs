@@ -5,8 +5,8 @@
 use quayside_cluster::cues::CueBook;
 use quayside_cluster::protocol::calls::{self, Action, Caller};
 use quayside_cluster::protocol::tick_events::TickEvents;
+use quayside_host::http::Request;
 use quayside_server::api::requests;
-use quayside_server::http::Request;
 use quayside_wire::Numbering;
 use quayside_world::Tick;
 

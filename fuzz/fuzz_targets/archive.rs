@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use quayside_server::archive::{Unpacked, decode_full_checkpoint};
+use quayside_store::archive::{Unpacked, decode_full_checkpoint};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     // Properly compressed too, so that the fuzzer reaches what is inside.

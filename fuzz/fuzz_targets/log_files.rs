@@ -8,10 +8,10 @@ use std::ffi::OsString;
 use std::sync::LazyLock;
 use std::{fs, io};
 
-use quayside_log::{Disk, HardState, Write};
 use quayside_cluster::protocol::entry::Entry;
-use quayside_server::files::Files;
-use quayside_server::log::EngineDisk;
+use quayside_host::files::Files;
+use quayside_log::{Disk, HardState, Write};
+use quayside_store::log::EngineDisk;
 
 const WRITES: u64 = 6;
 

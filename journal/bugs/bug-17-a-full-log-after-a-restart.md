@@ -9,7 +9,7 @@ After a start every old file was taken to reach the end of the log, and a stoppe
 **Fix.** The last index of each file is kept in the log itself, under a key that is written when a file has been begun, and with each snapshot. Two relatives went with it. A start frees what
 the last run had cut and not yet freed. And on a small disk the files are a 32nd of it: the newest is never freed, and one file of 15 MB could be the whole disk.
 
-**Tests.** `a_cut_log_frees_its_files_also_after_a_restart`, and `a_log_that_has_restarted_copies_no_live_entries`, in `server::log`.
+**Tests.** `a_cut_log_frees_its_files_also_after_a_restart`, and `a_log_that_has_restarted_copies_no_live_entries`, in `store::log`.
 
 **Cost.** One more key in the log's files, a few bytes for each file. Logs without it are read as before.
 

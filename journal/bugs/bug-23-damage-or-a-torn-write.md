@@ -11,7 +11,7 @@ Beyond the note, a write that has its end mark and no sector of zeros is damaged
 **What cannot be told.** The power is cut, the note had not reached the disk, and the end of the log is then lost too. Those are the very bytes that a cut just before that write would have left, so no reader of this
 disk can tell. It is an old disk: one is survived, and for two see [bug 22](bug-22-most-disks-are-old.md).
 
-**Tests.** `no_synced_write_is_dropped_unnoticed_after_a_stop_or_a_kill` and `a_flipped_bit_in_the_last_write_is_not_taken_for_a_power_cut`, in `server::log`. The storms of `tests::storage` show that no real tear is called damage.
+**Tests.** `no_synced_write_is_dropped_unnoticed_after_a_stop_or_a_kill` and `a_flipped_bit_in_the_last_write_is_not_taken_for_a_power_cut`, in `store::log`. The storms of `tests::storage` show that no real tear is called damage.
 
 **Cost.** One small write without a sync for each write to the log. A copy of a folder that is taken while its replica writes may hold a note that is newer than its files, and is then set aside.
 

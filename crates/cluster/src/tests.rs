@@ -31,6 +31,17 @@ fn no_modules_of_a_gate_import_in_a_circle() {
 }
 
 #[test]
+fn no_top_level_modules_of_the_shells_import_in_a_circle() {
+    let known =
+        [("host", "keys", "config"), ("server", "shell", "mesh"), ("operations", "change", "launcher")];
+    for (of_crate, importer, imported) in known {
+        let imports = imports_within(of_crate, &[]);
+        assert!(imports[importer].contains(imported), "the imports of {of_crate} were not found");
+        assert_eq!(in_circles(imports), Imports::new(), "in {of_crate}");
+    }
+}
+
+#[test]
 fn the_protocol_imports_nothing_else_of_the_crate() {
     assert_eq!(imports_within("cluster", &[])["protocol"], BTreeSet::new());
 }

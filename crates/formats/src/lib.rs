@@ -22,7 +22,7 @@ use crate::changes::CHANGES;
 use crate::shape::Shapes;
 use crate::tree::Frozen;
 
-/// Those that have shapes. The first has types of its own in `quayside-server`, and no release had 3 or 4.
+/// Those that have shapes. The first has types of its own in `quayside-store`, and no release had 3 or 4.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Format {
     /// Of release e83258b.

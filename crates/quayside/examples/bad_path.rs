@@ -18,7 +18,8 @@ use anyhow::Context;
 use clap::Parser;
 use quayside_client::transport::Route;
 use quayside_client::{Client, Update};
-use quayside_server::{Config, gate, keys};
+use quayside_host::keys::certificate;
+use quayside_host::{Config, keys};
 use quayside_wire::{Answer, Area, PlayerId, TICK, Ticket, Tier, Time};
 use quayside_world::{Intent, Stance, Tick};
 use tokio::task::{JoinSet, LocalSet, spawn_local};
@@ -87,7 +88,7 @@ async fn play(options: Rc<Options>, player: u64, seen: Rc<RefCell<Seen>>) -> any
     let relay = options.path.relay_to(Route::resolve(address)?.address)?;
     let ticket = Ticket::new(PlayerId(u64::MAX - player), Area::Zone("pit".into()), Time::NEVER);
     let ticket = keys::ticket_issuer(&config)?.issue(&ticket);
-    let mut client = Client::join(&[relay.to_string()], &gate::trust(&config)?, &ticket).await?;
+    let mut client = Client::join(&[relay.to_string()], &certificate::trust(&config)?, &ticket).await?;
 
     client.watch_crowd(true);
 

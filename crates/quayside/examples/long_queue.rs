@@ -14,7 +14,8 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use quayside_client::transport::{self, ConnectionId, Hub, Route, Transport};
 use quayside_client::{ConnectionAction, Session};
-use quayside_server::{Config, gate, keys};
+use quayside_host::keys::certificate;
+use quayside_host::{Config, keys};
 use quayside_wire::{
     Area, Down, PlayerId, Purpose, Seat, SessionId, Ticket, TicketIssuer, Time, Up, VERSION, envelopes,
 };
@@ -185,7 +186,7 @@ fn hello(seat: u16, ticket: &str) -> Vec<u8> {
 fn play(options: &Options, thread: u64) -> anyhow::Result<()> {
     let config = Config::load(&options.config)?;
     let gates = config.gates().map(|(_, address)| Route::resolve(address)).collect::<Result<_, _>>()?;
-    let (mut hub, issuer) = (Hub::dialling(&gate::trust(&config)?)?, keys::ticket_issuer(&config)?);
+    let (mut hub, issuer) = (Hub::dialling(&certificate::trust(&config)?)?, keys::ticket_issuer(&config)?);
     hub.use_own_data_path(true);
     let (tickets, shared, unplaced, away, connected, wakes, counts) = Default::default();
     let mut crowd = Crowd { hub, gates, issuer, tickets, shared, unplaced, away, connected, wakes, counts };

@@ -2,7 +2,8 @@
 
 use std::net::SocketAddr;
 
-use quayside_server::{Config, gate};
+use quayside_host::Config;
+use quayside_host::keys::certificate;
 use quayside_wire::Time;
 use serde::Serialize;
 
@@ -28,7 +29,7 @@ pub struct Admission<'a> {
 impl WayIn {
     /// For tickets that expire by `until`.
     pub fn of(config: &Config, until: Time) -> anyhow::Result<WayIn> {
-        let certificates = gate::pins(config, until)?.iter().map(ToString::to_string).collect();
+        let certificates = certificate::pins(config, until)?.iter().map(ToString::to_string).collect();
         let gates = Vec::from_iter(config.gates().map(|(_, address)| address.to_owned()));
         let is_local = |gate: SocketAddr| gate.ip().is_loopback() || gate.ip().is_unspecified();
         let plain_web_socket = gates.iter().all(|gate| gate.parse().is_ok_and(is_local));

@@ -4,11 +4,12 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::Context;
+use quayside_host::Config;
+use quayside_host::config::{Broadcast, StorePlace, keep_apart};
+use quayside_host::home::Home;
 use quayside_rehearsal::replay;
-use quayside_server::Config;
-use quayside_server::archive::broadcast::{Breaks, Broadcast, Outlet, keep_apart, remake};
-use quayside_server::archive::{History, StorePlace};
-use quayside_server::launcher::Home;
+use quayside_store::archive::History;
+use quayside_store::archive::broadcast::{Breaks, Outlet, remake};
 use quayside_world::{TICKS_PER_SECOND, Tick};
 
 use crate::watch_page;

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use anyhow::Context;
 use quayside_client::transport::{Route, Transport};
+use quayside_host::clock::wall_time;
+use quayside_host::keys::certificate;
+use quayside_host::{Config, keys, misuse};
 use quayside_rehearsal::bots::{Fed, Performance, Witnesses};
 use quayside_rehearsal::feeding::Feeding;
 use quayside_rehearsal::scenario::Scenario;
-use quayside_server::recorder::wall_time;
-use quayside_server::{Config, gate, keys, misuse};
 use quayside_wire::Time;
 
 use crate::progress::Progress;
@@ -79,7 +80,7 @@ pub struct Options {
 
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        quayside_server::process::start_again_with_huge_pages();
+        quayside_host::process::start_again_with_huge_pages();
         let performance = self.performance()?;
         let cannot_write =
             || misuse!("cannot make the folder {}; name another with --out", self.out.display());
@@ -133,7 +134,7 @@ impl Options {
             scenario: Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario },
             gates,
             gate_threads: posts.iter().map(|(gate, _)| config.parts[gate].threads).collect(),
-            trust: gate::trust(&config)?,
+            trust: certificate::trust(&config)?,
             issuer: keys::ticket_issuer(&config)?,
             start: self.start.map_or(wall_time() + Duration::from_secs(2), Time),
             part: self.part,

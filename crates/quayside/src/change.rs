@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use quayside_cluster::protocol::address::MachineId;
-use quayside_server::change::{Conductor, LONGEST_STOP_S, Step, Wish, check_here};
+use quayside_host::{Config, misuse};
+use quayside_operations::change::{Conductor, LONGEST_STOP_S, Step, Wish, check_here};
+use quayside_server::Operator;
 use quayside_server::monitor::Status;
-use quayside_server::{Config, Operator, misuse};
 
 /// Changes a running cluster, so that it is as its file says, and runs this program.
 ///
@@ -77,7 +78,7 @@ impl Options {
         } = self;
         let (program, build) = (std::env::current_exe()?, crate::BUILD.into());
         let longest_stop = Duration::from_secs(longest_stop_s);
-        quayside_server::process::allow_many_sockets();
+        quayside_host::process::allow_many_sockets();
         let wish = Wish {
             config,
             to,

@@ -3,10 +3,12 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use quayside_cluster::protocol::lineage::Lineage;
-use quayside_server::archive::{BranchId, Claimed, History, HistoryError, Sharing, StorePlace};
-use quayside_server::launcher::Home;
-use quayside_server::membership::Stamp;
-use quayside_server::{Config, Operator, misuse};
+use quayside_host::config::{Sharing, StorePlace};
+use quayside_host::home::Home;
+use quayside_host::membership::Stamp;
+use quayside_host::{Config, misuse};
+use quayside_server::Operator;
+use quayside_store::archive::{BranchId, Claimed, History, HistoryError};
 
 /// For the archives of a cluster that has just started to reach their store.
 const ARCHIVES_WRITE_WITHIN: Duration = Duration::from_secs(15);

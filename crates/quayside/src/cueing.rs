@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
+use quayside_host::misuse;
 use quayside_server::api::ApiClient;
 use quayside_server::api::cues::{NewCue, Programme};
-use quayside_server::api::replies::Record;
-use quayside_server::misuse;
+use quayside_store::feed::record::Record;
 use quayside_world::TICKS_PER_SECOND;
 
 /// A cue that holds for longer than this is said to hold until it is replaced.
@@ -78,7 +78,7 @@ impl Call {
             Call::Cues => return api.call("GET", "cues", "").map(describe),
             Call::SetList { what: SetCall::Run, file, replace } => {
                 let file = file.unwrap_or_default();
-                let list = quayside_server::typed::text(&file)
+                let list = quayside_host::typed::text(&file)
                     .map_err(|why| misuse!("cannot read {}: {why}", file.display()))?;
                 (if replace { "PUT" } else { "POST" }, "set-list", list)
             }

@@ -2,12 +2,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use quayside_cluster::protocol::address::MachineId;
+use quayside_host::config::Size;
+use quayside_host::misuse;
 use quayside_rehearsal::feeding::Feeding;
 use quayside_rehearsal::fleet::{Machines, Plan, Share};
 use quayside_rehearsal::manifest::RunFolder;
 use quayside_rehearsal::scenario::Scenario;
-use quayside_server::config::Size;
-use quayside_server::misuse;
 use quayside_wire::Time;
 
 use crate::progress::Progress;
@@ -40,7 +40,7 @@ struct PlanOptions {
     /// The scenario
     file: PathBuf,
     /// The machines, in this order: the log's, the sim nodes', the gates', the witnesses', the feeders'. One may be named more than once
-    #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = quayside_server::config::address::read_host, required = true)]
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', value_parser = quayside_host::config::address::read_host, required = true)]
     hosts: Vec<String>,
     /// The failure zone of each host, in the same order. Give each kind of machine some in every zone
     #[arg(long, value_name = "ZONE,...", value_delimiter = ',')]

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use quayside_cluster::Address;
-use quayside_server::{Config, bundles, keys};
+use quayside_host::{Config, bundles, keys};
 
 /// Makes the keys that a cluster lacks, as after adding a part to its file. No key is overwritten, but by --replace.
 ///
@@ -20,7 +20,7 @@ pub struct Options {
 
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        quayside_server::change::finish_earlier_change(&self.config)?;
+        quayside_operations::change::finish_earlier_change(&self.config)?;
         let config = Config::load(&self.config)?;
         bundles::check_holds_only_copies(&config)?;
         keys::replace(&config, &self.replace)?;
@@ -31,7 +31,7 @@ impl Options {
             }
         }
         println!("Every part has its keys in {}.", config.keys_folder().display());
-        let bundles = bundles::folder(&config);
+        let bundles = config.bundles_folder();
         if bundles.exists() {
             bundles::write_all(&config)?;
             println!(
@@ -40,7 +40,7 @@ impl Options {
             );
         }
         if self.replace.is_empty() {
-            quayside_server::gate::check_certificate(&config)?;
+            quayside_host::keys::certificate::check_certificate(&config)?;
         } else {
             warn_of_certificate(&config);
         }
@@ -50,7 +50,7 @@ impl Options {
 
 /// The gates may have had theirs renewed on their machines, so the operator's copy holds up no other work.
 pub fn warn_of_certificate(config: &Config) {
-    if let Err(error) = quayside_server::gate::check_certificate(config) {
+    if let Err(error) = quayside_host::keys::certificate::check_certificate(config) {
         eprintln!(
             "Warning: {error:#}. The bundles have that copy. So keep the public.pem and public.key that a gate's machine \
              has, and give a new gate's machine current ones before you start it."

@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use quayside_cluster::Address;
-use quayside_server::{Config, listen, misuse};
+use quayside_host::{Config, listen, misuse};
 
 /// Prints where something of the cluster's is on this machine, so that a script need not read the file itself.
 #[derive(clap::Args)]

@@ -44,7 +44,7 @@ use std::io;
 use std::process::ExitCode;
 
 use clap::Parser;
-use quayside_server::{Misuse, process};
+use quayside_host::{Misuse, process};
 
 /// The commit that this program was built from.
 const BUILD: &str = env!("QUAYSIDE_COMMIT");

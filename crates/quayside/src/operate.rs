@@ -4,12 +4,14 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use quayside_cluster::Address;
+use quayside_host::keys::access::api_pass;
+use quayside_host::{Config, misuse};
+use quayside_server::Operator;
 use quayside_server::api::ApiClient;
 use quayside_server::api::queue::{Queue, Rate};
-use quayside_server::api::replies::{Doors, Record};
-use quayside_server::monitor::access::api_pass;
+use quayside_server::api::replies::Doors;
 use quayside_server::operator::Rebuild;
-use quayside_server::{Config, Operator, misuse};
+use quayside_store::feed::record::Record;
 use quayside_world::metres;
 
 use crate::stewarding;
@@ -119,7 +121,7 @@ impl Options {
             let Call::Stewarding(call) = self.call else {
                 return Err(misuse!("only the operator may do that; leave out --token").into());
             };
-            let token = quayside_server::keys::read_text(path)
+            let token = quayside_host::keys::read_text(path)
                 .with_context(|| misuse!("cannot read {}", path.display()))?;
             println!("{}", call.make(&ApiClient::with_token(&config, token.trim())?)?);
             return Ok(ExitCode::SUCCESS);

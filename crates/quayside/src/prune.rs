@@ -3,13 +3,15 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use quayside_cluster::protocol::address::Group;
+use quayside_host::config::{Age, StorePlace};
+use quayside_host::home::Home;
+use quayside_host::membership::Stamp;
+use quayside_host::{Config, misuse};
 use quayside_rehearsal::replay;
-use quayside_server::archive::broadcast::Outlet;
-use quayside_server::archive::{History, StorePlace};
-use quayside_server::config::Age;
-use quayside_server::launcher::Home;
-use quayside_server::membership::Stamp;
-use quayside_server::{Config, Operator, generation, misuse};
+use quayside_server::Operator;
+use quayside_store::archive::History;
+use quayside_store::archive::broadcast::Outlet;
+use quayside_store::generation;
 use quayside_world::Tick;
 
 /// Deletes old history for good. What is left still replays and restores. The cluster may be running.

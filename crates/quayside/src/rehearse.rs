@@ -1,13 +1,13 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use quayside_host::config::{Size, numbered_zones};
+use quayside_host::misuse;
+use quayside_operations::launcher::Cores;
 use quayside_rehearsal::feeding::Feeding;
 use quayside_rehearsal::manifest::RunFolder;
 use quayside_rehearsal::run::{CoreSplit, Observer, Rehearsal};
 use quayside_rehearsal::scenario::Scenario;
-use quayside_server::config::{Size, numbered_zones};
-use quayside_server::launcher::Cores;
-use quayside_server::misuse;
 
 use crate::progress::Progress;
 use crate::sizing::Sizing;

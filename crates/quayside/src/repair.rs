@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::{Group, MachineId};
-use quayside_server::config::{Spare, address};
-use quayside_server::repair::{Airs, Answers, announce, catch_up};
-use quayside_server::{Config, bundles, keys, misuse};
+use quayside_host::config::{Spare, address};
+use quayside_host::{Config, bundles, keys, misuse};
+use quayside_operations::repair::announce;
+use quayside_server::whereabouts::{Airs, Answers, catch_up};
 
 /// For a replica to sync what it has been told.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -45,7 +46,7 @@ pub struct Options {
 
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        quayside_server::change::finish_earlier_change(&self.config)?;
+        quayside_operations::change::finish_earlier_change(&self.config)?;
         let mut config = Config::load(&self.config)?;
         bundles::check_holds_only_copies(&config)?;
         keys::operator_token(&config)?;
@@ -67,7 +68,7 @@ impl Options {
                 answers.len()
             ),
             Some(MachineId(new)) => {
-                println!("Copy {}/{new} to that machine, and there:", bundles::folder(&config).display());
+                println!("Copy {}/{new} to that machine, and there:", config.bundles_folder().display());
                 println!("  quayside run --config {new}/cluster.toml --data DIR --machine {new}");
             }
         }

@@ -6,13 +6,13 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use quayside_cluster::protocol::show::{Module, ShowHealth, Usage};
+use quayside_host::misuse;
 use quayside_rehearsal::bots::{DryRun, dry_run};
 use quayside_rehearsal::scenario::Scenario;
 use quayside_rules::abi::{MEAN_BODY_FUEL, SHOW_FUEL};
 use quayside_rules::{LEAD_TICKS, NotAdmitted, admit};
 use quayside_server::api::ApiClient;
-use quayside_server::api::replies::Record;
-use quayside_server::misuse;
+use quayside_store::feed::record::Record;
 
 /// Works on a show's own rules, which are a WebAssembly module. `operate rules load` gives one to a cluster.
 #[derive(clap::Args)]

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
-use quayside_server::change::{Agent, start_again};
-use quayside_server::launcher::{Home, Interrupt, Launcher, Supervisor};
-use quayside_server::process::THIS_PROGRAM;
-use quayside_server::repair::Roster;
-use quayside_server::{Config, Launch, misuse};
+use quayside_host::home::Home;
+use quayside_host::process::THIS_PROGRAM;
+use quayside_host::{Config, Launch, misuse};
+use quayside_operations::change::{Agent, start_again};
+use quayside_operations::launcher::{Interrupt, Launcher, Supervisor};
+use quayside_operations::repair::Roster;
 
 use crate::logging;
 
@@ -50,7 +51,7 @@ impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let Options { part, machine, config, data, accept_programs, record, sabotage } = self;
         if let Some(Address::Gate(_) | Address::Log(..)) = part {
-            quayside_server::process::start_again_with_huge_pages();
+            quayside_host::process::start_again_with_huge_pages();
         }
         logging::never_block()?;
         let home = Home(data);

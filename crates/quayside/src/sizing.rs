@@ -2,8 +2,8 @@ use std::ops::Range;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use quayside_cluster::protocol::address::MachineId;
-use quayside_server::config::{Demand, FEWEST_NODES, Host, Hosts, Role, Size, USUAL_CORES};
-use quayside_server::{Misuse, misuse};
+use quayside_host::config::{Demand, FEWEST_NODES, Host, Hosts, Role, Size, USUAL_CORES};
+use quayside_host::{Misuse, misuse};
 
 /// Options that every command which lays out a cluster shares.
 #[derive(clap::Args)]

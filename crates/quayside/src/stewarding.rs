@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use quayside_cluster::protocol::calls::{CALLS_REMEMBERED, MOST_FOUND};
-use quayside_server::api::replies::{Player, Record};
+use quayside_host::{keys, misuse};
+use quayside_server::api::replies::Player;
 use quayside_server::api::{ApiClient, token_hash};
-use quayside_server::{keys, misuse};
+use quayside_store::feed::record::Record;
 use quayside_wire::{LoginId, TicketChecker};
 use serde_json::{Value, json};
 

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::Group;
-use quayside_server::Config;
+use quayside_host::Config;
 use serde_json::{Value, json};
 
 /// Prints the address and labels of every part's monitor and every spare, as a file for Prometheus's `file_sd_configs`.

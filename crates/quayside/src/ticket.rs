@@ -3,8 +3,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use quayside_server::recorder::wall_time;
-use quayside_server::{Config, keys, misuse};
+use quayside_host::clock::wall_time;
+use quayside_host::{Config, keys, misuse};
 use quayside_wire::{Area, BadTicket, LoginId, MAX_TICKET_BYTES, MayFind, PlayerId, Profile, Ticket};
 use quayside_world::{Access, Passes, PlayerRole, Venue};
 

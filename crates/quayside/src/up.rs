@@ -6,12 +6,16 @@ use std::time::Duration;
 use quayside_client::transport::Trust;
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
-use quayside_server::archive::{History, StorePlace};
-use quayside_server::change::{Agent, SWITCHED, start_again};
-use quayside_server::config::{Ports, Size};
-use quayside_server::launcher::{Home, Interrupt, Launcher, Supervisor};
-use quayside_server::process::THIS_PROGRAM;
-use quayside_server::{Config, Operator, gate, generation, keys, misuse};
+use quayside_host::config::{Ports, Size, StorePlace};
+use quayside_host::home::Home;
+use quayside_host::keys::certificate;
+use quayside_host::process::THIS_PROGRAM;
+use quayside_host::{Config, keys, misuse};
+use quayside_operations::change::{Agent, SWITCHED, start_again};
+use quayside_operations::launcher::{Interrupt, Launcher, Supervisor};
+use quayside_server::Operator;
+use quayside_store::archive::History;
+use quayside_store::generation;
 use quayside_world::Venue;
 
 use crate::console::{self, Live};
@@ -204,13 +208,13 @@ fn introduction(config: &Config, home: &Home, page: Option<String>, console: &st
     let mut lines = vec![format!("Starting {parts} parts on {machines} labelled machines.")];
     for (gate, public) in config.gates() {
         lines.push(format!("  {gate}  {public}"));
-        if quayside_server::listen::public(public, &None)?.0.iter().any(IpAddr::is_unspecified) {
+        if quayside_host::listen::public(public, &None)?.0.iter().any(IpAddr::is_unspecified) {
             lines.push(
                 "          This computer does not have that address, so it must be forwarded here, as by NAT.".into(),
             );
         }
     }
-    if let Trust::Pinned(hashes) = gate::trust(config)? {
+    if let Trust::Pinned(hashes) = certificate::trust(config)? {
         lines.extend(hashes.iter().map(|hash| format!("  SHA-256 {hash} of the gates' certificate")));
     }
     lines.push(format!("  tickets quayside ticket --config {} --player 1", config.path.display()));

@@ -2,7 +2,8 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use quayside_server::generation::{Upgrade, Upgraded};
+use quayside_operations::change::check_has_no_draft;
+use quayside_store::generation::{Upgrade, Upgraded};
 
 /// Moves a stopped world, made by this program or an older one, to this program's rules and formats.
 ///
@@ -42,7 +43,7 @@ impl Options {
             .filter(|it| data.canonicalize().is_ok_and(|data| it.starts_with(data)));
         let upgrade = Upgrade { folder: &data, shards, replicas, anew, take_over, build: crate::BUILD };
         let Some(Upgraded { lineage, opens_after, bodies, account, earlier_build, old_parts, claim_step }) =
-            upgrade.run()?
+            upgrade.run(check_has_no_draft)?
         else {
             println!("{} is up to date.", data.display());
             return Ok(ExitCode::SUCCESS);

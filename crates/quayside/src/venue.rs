@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::Context;
+use quayside_host::{misuse, typed};
 use quayside_import::{Baked, Unusable};
-use quayside_server::{misuse, typed};
 use quayside_world::{Ground, Place, PlayerRole, VenueFile, metres};
 use serde_json::json;
 

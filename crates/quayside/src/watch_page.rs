@@ -2,8 +2,8 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
-use quayside_server::archive::broadcast::Outlet;
-use quayside_server::{Config, misuse};
+use quayside_host::{Config, misuse};
+use quayside_store::archive::broadcast::Outlet;
 
 use crate::site::{Pages, Scenery, content_type};
 

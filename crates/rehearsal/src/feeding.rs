@@ -8,8 +8,8 @@ use std::num::NonZero;
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::{GateId, MachineId};
-use quayside_server::config::{Post, Size};
-use quayside_server::{Config, Misuse, misuse};
+use quayside_host::config::{Post, Size};
+use quayside_host::{Config, Misuse, misuse};
 
 use crate::scenario::Scenario;
 

@@ -8,9 +8,9 @@ use std::time::Duration;
 use anyhow::Context;
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::Group;
-use quayside_server::config::by_name;
-use quayside_server::launcher::Home;
-use quayside_server::{Config, Misuse, misuse};
+use quayside_host::config::by_name;
+use quayside_host::home::Home;
+use quayside_host::{Config, Misuse, misuse};
 use quayside_wire::Time;
 use serde::{Deserialize, Serialize};
 

@@ -14,10 +14,10 @@ use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, Head, SEGMEN
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::lineage::WorldId;
 use quayside_cluster::protocol::tick_events::{Join, TickEvents};
+use quayside_host::clock::wall_time;
 use quayside_log::Residents;
 use quayside_log::stored::REGISTER;
-use quayside_server::archive::{Header, History, Segment, StoredFile};
-use quayside_server::recorder::wall_time;
+use quayside_store::archive::{Header, History, Segment, StoredFile};
 use quayside_wire::{PlayerId, Schedule};
 use quayside_world::{
     Body, BodyId, Input, InputNumber, Intent, Place, PlayerRole, RULES_VERSION, Stance, TICKS_PER_SECOND,

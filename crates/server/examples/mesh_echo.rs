@@ -8,9 +8,9 @@ use mio::{Events, Poll};
 use quayside_cluster::protocol::address::NodeId;
 use quayside_cluster::protocol::message::{PullInputs, Whose};
 use quayside_cluster::{Address, Message};
-use quayside_server::config::{Ports, Size};
+use quayside_host::config::{Ports, Size};
+use quayside_host::{Config, keys};
 use quayside_server::mesh::Mesh;
-use quayside_server::{Config, keys};
 use quayside_world::{BodyId, Tick};
 
 const ASKER: Address = Address::Sim(NodeId(0));

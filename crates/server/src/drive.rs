@@ -6,11 +6,12 @@ use std::{io, thread};
 
 use quayside_cluster::timeouts::GRACE;
 use quayside_cluster::{Outbox, Part, Worker};
+use quayside_host::busy_reporter::{BusyReporter, processor_time};
+use quayside_host::priority::Priority;
+use quayside_host::sabotage::throttled;
+use quayside_host::stalls;
 
-use crate::busy_reporter::{BusyReporter, processor_time};
-use crate::priority::Priority;
-use crate::sabotage::throttled;
-use crate::{Shell, stalls};
+use crate::Shell;
 
 /// How long a part that leaves waits for its worker to put its files in order.
 const WORKER_ENDS_WITHIN: Duration = Duration::from_secs(1);

@@ -8,10 +8,9 @@ use std::time::Duration;
 
 use quayside_cluster::effort::Used;
 use quayside_cluster::protocol::message::Computer;
+use quayside_host::busy_reporter::processor_time;
 use rustix::thread::{CpuSet, sched_getaffinity};
 use rustix::time::{ClockId, clock_gettime};
-
-use crate::busy_reporter::processor_time;
 
 static LEFT_OUT_NANOS: AtomicU64 = AtomicU64::new(0);
 

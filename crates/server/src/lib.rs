@@ -1,47 +1,25 @@
-//! The shells around the cluster's parts: everything that touches a socket, a disk, a clock, a thread or a
-//! process, and nothing that decides.
+//! The shells around the cluster's parts: each runs one on the inner network, and gives it threads and a monitor.
 
 mod alarm;
 pub mod api;
-pub mod archive;
-pub mod bundles;
-mod busy_reporter;
-pub mod change;
-pub mod conditions;
-pub mod config;
+mod archive;
+pub mod ask;
 pub mod drive;
 mod effort;
-pub mod feed;
-pub mod files;
 pub mod gate;
-pub mod generation;
-pub mod http;
-pub mod keys;
-pub mod launcher;
-pub mod listen;
-pub mod log;
-pub mod membership;
+mod log;
 pub mod mesh;
-mod misuse;
 pub mod monitor;
 pub mod operator;
-pub mod priority;
-pub mod process;
 pub mod recorder;
-pub mod repair;
+mod routes;
 mod run;
-pub mod sabotage;
 pub mod shell;
 mod signals;
-pub mod stalls;
-#[cfg(test)]
-mod tests;
-pub mod typed;
 mod uptime;
+pub mod whereabouts;
 
-pub use config::Config;
 pub use drive::drive;
-pub use misuse::Misuse;
 pub use operator::Operator;
 pub use run::run;
-pub use shell::{Launch, Shell};
+pub use shell::Shell;

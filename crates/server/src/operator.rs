@@ -14,17 +14,19 @@ use quayside_cluster::protocol::calls::{CallError, venue_version};
 use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::history::Link;
 use quayside_cluster::protocol::message::{CheckpointPart, Survey};
+use quayside_host::keys::access::{api_pass, viewer_token};
+use quayside_host::{Config, Misuse, keys};
+use quayside_store::feed::record::Record;
 use quayside_wire::Time;
 use quayside_world::{Block, TICKS_PER_SECOND, Tick, Venue, units};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
-use crate::api::replies::{CurrentVenue, DoorsSet, Record};
+use crate::api::replies::{CurrentVenue, DoorsSet};
 use crate::api::{ApiClient, is_unconfirmed};
-use crate::monitor::access::{api_pass, viewer_token};
-use crate::monitor::{CLAIM_LASTS, Monitors, OUT_OF_TOUCH, Refused, Status, StatusReport};
-use crate::{Config, Misuse, keys};
+use crate::ask::{Monitors, Refused};
+use crate::monitor::{CLAIM_LASTS, OUT_OF_TOUCH, Status, StatusReport};
 
 /// A dead machine takes a time-out to find, so many parts are asked at once.
 const ASKERS: usize = 16;
@@ -63,7 +65,7 @@ impl Operator {
 
     pub(crate) fn with_token(token: String, mut config: Config) -> anyhow::Result<Operator> {
         if !config.spares.is_empty() {
-            crate::repair::catch_up(&mut config)?;
+            crate::whereabouts::catch_up(&mut config)?;
         }
         Ok(Operator {
             monitors: Monitors::new(&config)?,
@@ -348,7 +350,7 @@ impl Deed {
 }
 
 /// Whether [`Operator::restart`] could be done to a part, if all in the file were well.
-pub(crate) fn has_a_stand_in(config: &Config, part: Address) -> bool {
+pub fn has_a_stand_in(config: &Config, part: Address) -> bool {
     let well = Status { healthy: true, ready: true, ..Status::default() };
     let peers =
         config.parts.iter().filter(|(other, post)| are_peers(part, **other) && post.monitor.is_some());
@@ -396,7 +398,7 @@ fn not_done(words: String) -> Refused {
     Refused { status: 409, words }
 }
 
-pub(crate) fn is_not_done(error: &anyhow::Error) -> bool {
+pub fn is_not_done(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(|it: &Refused| it.status == 409)
 }
 

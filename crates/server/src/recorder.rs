@@ -12,9 +12,10 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use quayside_cluster::{Address, Event};
+use quayside_host::clock::wall_time;
 use quayside_wire::Time;
 use serde::{Deserialize, Serialize};
 
@@ -35,11 +36,6 @@ pub struct Recorded {
 
 /// An event, and how many its process had recorded before it.
 type Frame = (Recorded, u64);
-
-/// The machine's wall clock.
-pub fn wall_time() -> Time {
-    Time(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)
-}
 
 pub fn path_of(folder: &Path, part: Address) -> PathBuf {
     folder.join(format!("{part}.{EXTENSION}"))

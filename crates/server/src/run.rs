@@ -6,13 +6,14 @@ use std::time::Duration;
 use anyhow::Context;
 use quayside_cluster::Address;
 use quayside_director::Director;
+use quayside_host::files::{Files, OwnFolder, is_out_of_space};
+use quayside_host::priority::Priority;
+use quayside_host::process::allow_many_sockets;
+use quayside_host::{Launch, misuse};
 use quayside_placement::{Planner, Sizing};
 use quayside_sim::{Rollback, Sim};
 
-use crate::files::{Files, OwnFolder, is_out_of_space};
-use crate::priority::Priority;
-use crate::process::allow_many_sockets;
-use crate::{Launch, Shell, drive, misuse};
+use crate::{Shell, drive};
 
 const LOOK_AT_THE_FOLDER_EVERY: Duration = Duration::from_millis(250);
 

@@ -98,7 +98,7 @@ mod tests {
             let (uptime, slewed) = (uptime.now(), began.elapsed());
             return assert!(uptime < slewed * 2 / 3, "{uptime:?} of {slewed:?}");
         }
-        let (_alone, folder) = (crate::tests::storage::CHILDREN.write(), tempfile::tempdir().unwrap());
+        let folder = tempfile::tempdir().unwrap();
         std::fs::write(folder.path().join("slew.c"), SLEW).unwrap();
         let build = ["-shared", "-fPIC", "-o", "slew.so", "slew.c"];
         assert!(Command::new("cc").args(build).current_dir(&folder).status().unwrap().success());

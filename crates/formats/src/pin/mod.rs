@@ -16,7 +16,7 @@ use crate::shape::Shapes;
 use crate::tree::Frozen;
 use crate::{Error, Format, Record};
 
-const HOW_TO_PIN: &str = "QUAYSIDE_PIN=1 cargo test -p quayside-server formats::";
+const HOW_TO_PIN: &str = "QUAYSIDE_PIN=1 cargo test -p quayside-store formats::";
 
 /// Every record that the program stores.
 #[derive(Default)]

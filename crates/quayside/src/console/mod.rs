@@ -13,9 +13,11 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use quayside_server::launcher::Interrupt;
-use quayside_server::monitor::Refused;
-use quayside_server::{Config, Misuse, Operator, gate};
+use quayside_host::keys::certificate;
+use quayside_host::{Config, Misuse};
+use quayside_operations::launcher::Interrupt;
+use quayside_server::Operator;
+use quayside_server::ask::Refused;
 
 pub use self::live::Live;
 pub use self::recording::Recording;
@@ -63,7 +65,7 @@ impl Options {
         let operator = Operator::new(Config::load(&self.config)?)?;
         let mut site = match self.listen {
             Some(interface) => {
-                Site::bind(interface, self.page.port)?.secured(gate::web_tls(&operator.config)?)
+                Site::bind(interface, self.page.port)?.secured(certificate::web_tls(&operator.config)?)
             }
             None => self.page.bind()?,
         };

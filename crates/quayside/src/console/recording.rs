@@ -9,10 +9,11 @@ use anyhow::Context;
 use quayside_cluster::Address;
 use quayside_cluster::protocol::assignment::{Assignment, LotAssignment};
 use quayside_cluster::protocol::tick_events::TickEvents;
+use quayside_host::misuse;
 use quayside_rehearsal::manifest::RunFolder;
 use quayside_rehearsal::replay::{self, Projector, ReplayError};
-use quayside_server::archive::BranchId;
-use quayside_server::{misuse, recorder};
+use quayside_server::recorder;
+use quayside_store::archive::BranchId;
 use quayside_world::{Digest, Tick, Venue};
 use rayon::prelude::*;
 

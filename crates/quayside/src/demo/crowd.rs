@@ -4,11 +4,13 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::bail;
+use quayside_host::clock::wall_time;
+use quayside_host::home::Home;
+use quayside_host::process;
+use quayside_operations::launcher::Child;
+use quayside_server::Operator;
 use quayside_server::api::cues::Programme;
-use quayside_server::api::replies::Record;
-use quayside_server::launcher::{Child, Home};
-use quayside_server::recorder::wall_time;
-use quayside_server::{Operator, process};
+use quayside_store::feed::record::Record;
 use quayside_wire::Time;
 use quayside_world::{TICKS_PER_SECOND, Tick};
 

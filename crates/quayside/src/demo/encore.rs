@@ -3,7 +3,7 @@
 use quayside_cluster::protocol::calls::Action;
 use quayside_cluster::protocol::set_list::SetCommand;
 use quayside_server::api::cues::SetProgress;
-use quayside_server::api::replies::Record;
+use quayside_store::feed::record::Record;
 
 use super::set_list::{SONGS, Song};
 

@@ -12,12 +12,14 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{fs, thread};
 
-use quayside_server::archive::StorePlace;
-use quayside_server::archive::broadcast::{Broadcast, Outlet};
-use quayside_server::config::{Ports, Size};
-use quayside_server::launcher::{Home, Interrupt, Launcher, Supervisor};
-use quayside_server::process::THIS_PROGRAM;
-use quayside_server::{Config, Operator, gate, keys, misuse};
+use quayside_host::config::{Broadcast, Ports, Size, StorePlace};
+use quayside_host::home::Home;
+use quayside_host::keys::certificate;
+use quayside_host::process::THIS_PROGRAM;
+use quayside_host::{Config, keys, misuse};
+use quayside_operations::launcher::{Interrupt, Launcher, Supervisor};
+use quayside_server::Operator;
+use quayside_store::archive::broadcast::Outlet;
 use quayside_world::{Venue, VenueFile};
 
 use self::crowd::{Crowd, VENUE_FILE};
@@ -102,7 +104,7 @@ impl Options {
         println!("\n    Open {address}\n");
         if let Some(site) = outer_site {
             // A browser offers WebTransport only to a page that came over TLS, or from its own computer.
-            let address = open(site.secured(gate::web_tls(&config)?))?;
+            let address = open(site.secured(certificate::web_tls(&config)?))?;
             println!("On a phone, open {address} and accept its self-signed certificate.");
         }
         println!("The console is at {address}/console/#{}", operator.token);

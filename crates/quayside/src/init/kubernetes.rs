@@ -6,8 +6,8 @@ use std::path::PathBuf;
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::{GateId, Group, MachineId, NodeId};
-use quayside_server::config::{Demand, Listen, Post, Role, teams};
-use quayside_server::{Config, Misuse, misuse};
+use quayside_host::config::{Demand, Listen, Post, Role, teams};
+use quayside_host::{Config, Misuse, misuse};
 
 pub const ZONES: u16 = 3;
 /// Sim nodes and gates are numbered by their set and then their index, as `sim-12` is.

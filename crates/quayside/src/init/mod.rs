@@ -9,12 +9,13 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use quayside_cluster::protocol::address::MachineId;
+use quayside_host::config::{
+    Age, DEFAULT_STORE, Demand, Ports, Retention, Role, Spare, StorePlace, WhenFull, address,
+};
+use quayside_host::files::Files;
+use quayside_host::home::Home;
+use quayside_host::{Config, Misuse, bundles, keys, misuse};
 use quayside_rehearsal::scenario::Scenario;
-use quayside_server::archive::StorePlace;
-use quayside_server::config::{Age, DEFAULT_STORE, Demand, Ports, Retention, Role, Spare, WhenFull, address};
-use quayside_server::files::Files;
-use quayside_server::launcher::Home;
-use quayside_server::{Config, Misuse, bundles, keys, misuse};
 
 use crate::sizing::{Sizing, hosts_of, zone_of_each};
 
@@ -127,7 +128,7 @@ impl Options {
             Files::real().create_dir_all(path.parent().expect("it is in the folder"))?;
             Files::real().write_new(&path, text.as_bytes())?;
         }
-        let (bundles, keys) = (bundles::folder(&config), config.keys_folder());
+        let (bundles, keys) = (config.bundles_folder(), config.keys_folder());
         if self.kubernetes.is_some() {
             println!(
                 "Wrote {file}, with {} parts. A machine here is all the nodes of one zone.",

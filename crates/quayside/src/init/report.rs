@@ -3,8 +3,8 @@
 use std::fmt::Write;
 
 use quayside_cluster::protocol::address::MachineId;
-use quayside_server::Config;
-use quayside_server::config::{Demand, MOST_MODELLED, Needs, Role};
+use quayside_host::Config;
+use quayside_host::config::{Demand, MOST_MODELLED, Needs, Role};
 
 /// A table with a row for each kind of machine, which has the most that any of them needs.
 pub fn needs(config: &Config, players: u32) -> String {

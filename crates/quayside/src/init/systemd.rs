@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use quayside_server::Config;
+use quayside_host::Config;
 
 const XDP: &str = include_str!("../../../../deploy/systemd/xdp.conf");
 const FOR_ALL: [(&str, &str); 3] = [

@@ -8,7 +8,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use quayside_client::transport::Transport;
-use quayside_server::http::{Reply, Request, Route};
+use quayside_host::http::{Reply, Request, Route};
 use quayside_server::monitor::OPEN_METRICS;
 
 use super::visit::Outcome;

@@ -10,8 +10,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use quayside_server::recorder::wall_time;
-use quayside_server::{Config, gate, http, keys, misuse};
+use quayside_host::clock::wall_time;
+use quayside_host::keys::certificate;
+use quayside_host::{Config, http, keys, misuse};
 use quayside_wire::{Area, PlayerId, Profile, Ticket};
 use quayside_world::PlayerRole;
 
@@ -92,8 +93,10 @@ impl Options {
     /// Makes all the visits at once.
     fn round(&self, plays: bool) -> anyhow::Result<Outcomes> {
         let config = Config::load(&self.config)?;
-        let (trust, gates) =
-            (&gate::players_trust(&config)?, &Vec::from_iter(config.gates().map(|(_, address)| address)));
+        let (trust, gates) = (
+            &certificate::players_trust(&config)?,
+            &Vec::from_iter(config.gates().map(|(_, address)| address)),
+        );
         thread::scope(|scope| {
             let mut visits = Vec::new();
             for (gate, address) in config.gates() {

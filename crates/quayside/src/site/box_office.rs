@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use quayside_server::recorder::wall_time;
-use quayside_server::{Config, keys};
+use quayside_host::clock::wall_time;
+use quayside_host::{Config, keys};
 use quayside_wire::{
     Area, BadProfile, MAX_LOOK_BYTES, MAX_NAME_BYTES, PlayerId, Profile, Ticket, TicketIssuer,
 };

@@ -9,10 +9,10 @@ use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use std::sync::Arc;
 
 use anyhow::Context;
-use quayside_server::http::TlsConfig;
-pub use quayside_server::http::{Reply, Request, Route};
-use quayside_server::priority::Priority;
-use quayside_server::{http, misuse};
+use quayside_host::http::TlsConfig;
+pub use quayside_host::http::{Reply, Request, Route};
+use quayside_host::priority::Priority;
+use quayside_host::{http, misuse};
 use url::{Host, Url};
 
 pub use self::box_office::BoxOffice;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use quayside_server::files::Files;
+use quayside_host::files::Files;
 use quayside_world::fnv1a;
 
 use super::{Reply, Request, Route};

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quayside_cluster::Address;
-use quayside_server::Config;
+use quayside_host::Config;
 use quayside_server::monitor::Status;
 
 /// With syncs or round trips of this length an answer takes over 50 ms.
@@ -80,8 +80,8 @@ fn slow_links(config: &Config, parts: &BTreeMap<Address, &Status>) -> Vec<String
 #[cfg(test)]
 mod tests {
     use quayside_cluster::protocol::address::Group;
-    use quayside_server::config::{Ports, Size};
-    use quayside_server::monitor::Space;
+    use quayside_host::config::{Ports, Size};
+    use quayside_host::files::Space;
 
     use super::*;
 

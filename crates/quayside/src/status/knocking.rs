@@ -6,8 +6,9 @@ use std::thread;
 use std::time::Duration;
 
 use quayside_client::{Client, Error};
-use quayside_server::config::address;
-use quayside_server::{Config, gate};
+use quayside_host::Config;
+use quayside_host::config::address;
+use quayside_host::keys::certificate;
 
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -40,8 +41,10 @@ fn one_takes_a_connection(gates: &[&str]) -> bool {
 /// Only TCP may be blocked, so the players' own client tries too.
 fn one_refuses_a_ticket(config: &Config, gates: &[&str]) -> bool {
     let knock = || {
-        let (trust, runtime) =
-            (gate::trust(config)?, tokio::runtime::Builder::new_current_thread().enable_time().build()?);
+        let (trust, runtime) = (
+            certificate::trust(config)?,
+            tokio::runtime::Builder::new_current_thread().enable_time().build()?,
+        );
         let join =
             async { tokio::time::timeout(PATIENCE, Client::join(gates, &trust, "no.such.ticket")).await };
         anyhow::Ok(runtime.block_on(join)?)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::Group;
-use quayside_server::Config;
+use quayside_host::Config;
 
 /// Every zone and machine, by name, with its parts.
 pub fn each(config: &Config) -> Vec<(String, BTreeSet<Address>)> {
@@ -55,7 +55,7 @@ fn lack(config: &Config, left: &BTreeSet<Address>) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
-    use quayside_server::config::{Ports, Size};
+    use quayside_host::config::{Ports, Size};
 
     use super::*;
 

@@ -14,11 +14,12 @@ use std::time::{Duration, Instant};
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::show::ShowHealth;
-use quayside_server::config::by_name;
-use quayside_server::keys::Editions;
+use quayside_host::Config;
+use quayside_host::clock::wall_time;
+use quayside_host::config::by_name;
+use quayside_host::keys::Editions;
+use quayside_server::Operator;
 use quayside_server::monitor::Status;
-use quayside_server::recorder::wall_time;
-use quayside_server::{Config, Operator};
 use serde::Serialize;
 
 use self::diagnosis::Diagnosis;
@@ -116,7 +117,7 @@ pub struct Survey {
     /// The one whose loss would leave the rest busiest.
     worst_loss: Option<headroom::WorstLoss>,
     /// The one that is under way, or else the last for which ticks stood still.
-    last_change: Option<quayside_server::change::Account>,
+    last_change: Option<quayside_operations::change::Account>,
     #[serde(with = "by_name")]
     parts: BTreeMap<Address, Answer>,
     /// By machine: `ready`, or why it could take no replica now.

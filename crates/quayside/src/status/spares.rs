@@ -1,8 +1,8 @@
 //! Whether the spares could do what they are there for.
 
 use quayside_cluster::Address;
+use quayside_operations::change::ask_spares;
 use quayside_server::Operator;
-use quayside_server::change::ask_spares;
 
 use super::Survey;
 

@@ -1,8 +1,8 @@
 //! Stops that an operator has asked for.
 
+use quayside_host::clock::wall_time;
+use quayside_operations::change::{Account, Outcome, has_unfinished_draft, last_change};
 use quayside_server::Operator;
-use quayside_server::change::{Account, Outcome, has_unfinished_draft, last_change};
-use quayside_server::recorder::wall_time;
 
 use super::Survey;
 

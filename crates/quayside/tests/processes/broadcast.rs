@@ -8,12 +8,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use quayside_cluster::protocol::tick_events::TickEvents;
+use quayside_host::Config;
+use quayside_host::config::{Broadcast, Size};
+use quayside_operations::launcher::Signal;
 use quayside_rehearsal::replay;
-use quayside_server::Config;
-use quayside_server::archive::History;
-use quayside_server::archive::broadcast::{Broadcast, Index};
-use quayside_server::config::Size;
-use quayside_server::launcher::Signal;
+use quayside_store::archive::History;
+use quayside_store::archive::broadcast::Index;
 use quayside_wire::broadcast::{Aliases, Clip};
 use quayside_world::Tick;
 use quayside_world::scenes::quantile;

@@ -5,10 +5,10 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
 
-use quayside_server::Config;
-use quayside_server::config::Size;
-use quayside_server::http::{self, Reply, Request, Route};
-use quayside_server::keys::Editions;
+use quayside_host::Config;
+use quayside_host::config::Size;
+use quayside_host::http::{self, Reply, Request, Route};
+use quayside_host::keys::Editions;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 

@@ -4,8 +4,8 @@ use std::path::Path;
 use std::process::Output;
 
 use quayside_client::{Admission, Client, Error, Update};
-use quayside_server::gate;
-use quayside_server::launcher::Signal;
+use quayside_host::keys::certificate;
+use quayside_operations::launcher::Signal;
 use quayside_wire::{Cue, CueDraft, CueRefusal, Finding, PlayerId, Reason, Tier, Turnaway, View};
 use quayside_world::{BodyId, Bounds, PlayerRole, Venue, Zone};
 
@@ -43,7 +43,7 @@ async fn join_at(gates: &[&str], trust: &quayside_client::transport::Trust, tick
 }
 
 async fn join(up: &Up, ticket: &str) -> (Client, BodyId) {
-    let (ticket, trust) = (said(run(up, "ticket", ticket)), gate::trust(&up.config).unwrap());
+    let (ticket, trust) = (said(run(up, "ticket", ticket)), certificate::trust(&up.config).unwrap());
     let gates = Vec::from_iter(up.config.gates().map(|(_, address)| address));
     let mut client = join_at(&gates, &trust, &ticket).await;
     let body =
@@ -129,7 +129,8 @@ fn names_cues_and_a_running_set_list_reach_the_audience_and_outlast_a_restart_an
     succeed(folder.path(), "restore --store show/history --data again/show");
     succeed(&folder.path().join("again"), "upgrade --data show --anew");
     with_up(&folder.path().join("again"), async |up| {
-        let (ticket, trust) = (said(run(up, "ticket", "--player 4")), gate::trust(&up.config).unwrap());
+        let (ticket, trust) =
+            (said(run(up, "ticket", "--player 4")), certificate::trust(&up.config).unwrap());
         let gates = Vec::from_iter(up.config.gates().map(|(_, address)| address.to_owned()));
         let admission = Admission { gates, trust, ticket: ticket.trim().into() };
         earlier.renew_with(move || Some(admission.clone())).unwrap();
@@ -157,7 +158,7 @@ fn names_cues_and_a_running_set_list_reach_the_audience_and_outlast_a_restart_an
 }
 
 /// Goes on with the world of `folder`, which must be new, under other settings.
-fn reconfigure(folder: &Path, edit: impl FnOnce(&mut quayside_server::Config)) {
+fn reconfigure(folder: &Path, edit: impl FnOnce(&mut quayside_host::Config)) {
     let up = Up::start(folder, 2);
     let mut config = up.config.clone();
     up.stop(Signal::INT);
@@ -171,7 +172,7 @@ fn performers_get_in_at_closed_doors_and_a_full_house_past_the_queue_and_fans_do
     reconfigure(folder.path(), |config| config.capacity = Some(1));
     with_up(folder.path(), async |up| {
         let (gates, trust) =
-            (Vec::from_iter(up.config.gates().map(|it| it.1)), gate::trust(&up.config).unwrap());
+            (Vec::from_iter(up.config.gates().map(|it| it.1)), certificate::trust(&up.config).unwrap());
         let ticket = |options: &str| said(run(up, "ticket", options)).trim().to_owned();
         let refusal = async || match Client::join(&gates, &trust, &ticket("--player 9 --priority 255")).await
         {
@@ -215,7 +216,7 @@ fn a_tickets_pass_lands_its_holder_in_their_zone_and_is_theirs_until_they_join_w
     };
     with_up(folder.path(), async |up| {
         let (gates, trust) =
-            (Vec::from_iter(up.config.gates().map(|it| it.1)), gate::trust(&up.config).unwrap());
+            (Vec::from_iter(up.config.gates().map(|it| it.1)), certificate::trust(&up.config).unwrap());
         let other_pass = said(run(up, "ticket", "--player 1 --zone lounge --pass pass1"));
         let refusal = Client::join(&gates, &trust, other_pass.trim()).await.err();
         assert!(
@@ -243,7 +244,7 @@ fn a_performers_stream_reaches_a_fan_and_a_spectator_at_each_gate() {
     let (_turn, folder) = (take_turn(), tempfile::tempdir().unwrap());
     with_up(folder.path(), async |up| {
         let (singer, body) = join(up, "--player 1 --role performer --zone stage").await;
-        let trust = gate::trust(&up.config).unwrap();
+        let trust = certificate::trust(&up.config).unwrap();
         assert!(up.config.gates().count() > 1);
         for (nth, (_, gate)) in up.config.gates().enumerate() {
             for (player, role) in [(10 + nth, "fan"), (20 + nth, "spectator")] {

@@ -6,9 +6,11 @@ use std::time::{Duration, Instant};
 
 use quayside_client::transport::{self, ConnectionId, Hub, Route, Transport};
 use quayside_client::{ConnectionAction, Event, Session};
-use quayside_server::archive::{History, Kind};
-use quayside_server::launcher::Signal;
-use quayside_server::{Config, Operator, gate, keys};
+use quayside_host::keys::certificate;
+use quayside_host::{Config, keys};
+use quayside_operations::launcher::Signal;
+use quayside_server::Operator;
+use quayside_store::archive::{History, Kind};
 use quayside_wire::{Answer, Area, Cue, PlayerId, Reason, Seat, SessionId, Stamped, Ticket, Time};
 use quayside_world::{Intent, Tick};
 
@@ -41,7 +43,7 @@ impl Player {
         let ticket = Ticket::new(PlayerId(1), Area::Anywhere, Time::NEVER);
         let mut player = Player {
             session: Session::new(&keys::ticket_issuer(config).unwrap().issue(&ticket), SessionId(1)),
-            hub: Hub::dialling(&gate::trust(config).unwrap()).unwrap(),
+            hub: Hub::dialling(&certificate::trust(config).unwrap()).unwrap(),
             gate: first_gate(config),
             line: None,
             next_dial: Duration::ZERO,

@@ -4,9 +4,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use quayside_cluster::protocol::address::MachineId;
-use quayside_server::archive::{History, Kind, Outbox};
-use quayside_server::launcher::{Home, Launcher};
-use quayside_server::{Config, Operator};
+use quayside_host::Config;
+use quayside_host::home::Home;
+use quayside_operations::launcher::Launcher;
+use quayside_server::Operator;
+use quayside_store::archive::{History, Kind, Outbox};
 use quayside_world::Tick;
 use tempfile::TempDir;
 

@@ -3,9 +3,9 @@ use std::path::Path;
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::lineage::{Start, StartId};
-use quayside_server::config::Size;
-use quayside_server::files::Files;
-use quayside_server::membership::Stamp;
+use quayside_host::config::Size;
+use quayside_host::files::Files;
+use quayside_host::membership::Stamp;
 
 use crate::operator::operate;
 use crate::show::Show;

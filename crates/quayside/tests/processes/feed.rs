@@ -1,9 +1,9 @@
 //! A studio's backend reads the feed of events.
 
+use quayside_operations::launcher::Signal;
 use quayside_server::api::ApiClient;
 use quayside_server::api::replies::Player;
-use quayside_server::launcher::Signal;
-use quayside_server::monitor::Refused;
+use quayside_server::ask::Refused;
 use serde_json::Value;
 
 use crate::generations::{run, succeed};

@@ -3,8 +3,8 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::thread;
 
+use quayside_host::clock::wall_time;
 use quayside_rehearsal::manifest::{Manifest, RunFolder};
-use quayside_server::recorder::wall_time;
 use serde_json::Value;
 
 use crate::faults::{SAFETY, SMALL_LOTS, skip_for_want_of_room};
@@ -97,7 +97,7 @@ fn a_plan_like_init_has_every_part_where_init_puts_it() {
     .unwrap();
     let places = |line: String, out: &str| {
         assert!(quayside(folder.path(), &format!("{line} --cores 6 --out {out}")).status.success());
-        let config = quayside_server::Config::load(&folder.path().join(out).join("cluster.toml")).unwrap();
+        let config = quayside_host::Config::load(&folder.path().join(out).join("cluster.toml")).unwrap();
         let places = config.parts.iter().map(|(&part, post)| (part, post.host().to_owned(), post.threads));
         (config.layout, Vec::from_iter(places))
     };

@@ -6,13 +6,14 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
+use quayside_host::config::StorePlace;
+use quayside_host::files::Files;
+use quayside_host::{Config, keys};
+use quayside_operations::launcher::Signal;
 use quayside_rehearsal::replay;
 use quayside_server::api::ApiClient;
 use quayside_server::api::replies::{Me, Player};
-use quayside_server::archive::{Checkpoints, History, Kind, Opening, StorePlace, StoredFile};
-use quayside_server::files::Files;
-use quayside_server::launcher::Signal;
-use quayside_server::{Config, keys};
+use quayside_store::archive::{Checkpoints, History, Kind, Opening, StoredFile};
 use quayside_wire::{Reason, TicketIssuer};
 use quayside_world::{Body, BodyId, Place, StateSum, Tick, Venue, metres};
 

@@ -5,9 +5,10 @@ use std::path::Path;
 use std::process::Command;
 
 use quayside_client::{Client, Error, Update};
+use quayside_operations::launcher::Signal;
 use quayside_server::api::ApiClient;
-use quayside_server::api::replies::{Player, Record};
-use quayside_server::launcher::Signal;
+use quayside_server::api::replies::Player;
+use quayside_store::feed::record::Record;
 use quayside_wire::{PlayerId, Reason};
 use quayside_world::{BodyId, Tick, metres};
 

@@ -6,11 +6,11 @@ use std::time::Duration;
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::{GateId, NodeId};
 use quayside_cluster::protocol::message::PullControl;
-use quayside_server::archive::History;
-use quayside_server::config::Size;
+use quayside_host::config::Size;
+use quayside_host::{Config, keys};
 use quayside_server::mesh::Mesh;
 use quayside_server::mesh::frame::Hello;
-use quayside_server::{Config, keys};
+use quayside_store::archive::History;
 use quayside_world::RULES_VERSION;
 
 use crate::show::Show;

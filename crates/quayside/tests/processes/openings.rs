@@ -7,10 +7,12 @@ use std::time::Duration;
 use quayside_cluster::Address;
 use quayside_cluster::protocol::finality::HORIZON;
 use quayside_cluster::protocol::history::Head;
-use quayside_server::archive::{History, StoredFile, Unpacked};
-use quayside_server::config::{Ports, Size};
-use quayside_server::launcher::{Home, Launcher};
-use quayside_server::{Config, Operator};
+use quayside_host::Config;
+use quayside_host::config::{Ports, Size};
+use quayside_host::home::Home;
+use quayside_operations::launcher::Launcher;
+use quayside_server::Operator;
+use quayside_store::archive::{History, StoredFile, Unpacked};
 use quayside_world::{Place, Tick};
 
 use crate::generations::{PIT, succeed, unpack};

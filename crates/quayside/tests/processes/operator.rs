@@ -2,9 +2,10 @@ use std::{fs, thread};
 
 use quayside_client::Error;
 use quayside_cluster::Address;
+use quayside_host::Config;
 use quayside_rehearsal::replay::{self, Projector};
-use quayside_server::archive::History;
-use quayside_server::{Config, Operator};
+use quayside_server::Operator;
+use quayside_store::archive::History;
 use quayside_wire::Turnaway;
 use quayside_world::{Block, Bounds, Ground, Tick, metres, units};
 

@@ -5,8 +5,9 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use quayside_client::{Client, Error, Waiting};
-use quayside_server::launcher::Signal;
-use quayside_server::{Config, gate};
+use quayside_host::Config;
+use quayside_host::keys::certificate;
+use quayside_operations::launcher::Signal;
 use quayside_wire::{Reason, Turnaway};
 
 use crate::players::signal_parts;
@@ -20,7 +21,7 @@ fn run(config: &Config, command: &str, rest: &str) -> String {
 
 async fn queue(config: &Config, ticket_options: &str) -> Waiting {
     let gates = Vec::from_iter(config.gates().map(|(_, address)| address));
-    Client::queue(&gates, &gate::trust(config).unwrap(), &run(config, "ticket", ticket_options))
+    Client::queue(&gates, &certificate::trust(config).unwrap(), &run(config, "ticket", ticket_options))
         .await
         .unwrap()
 }
@@ -135,7 +136,7 @@ fn a_turn_that_is_taken_at_a_gate_which_starts_in_an_outage_is_kept() {
     let story = async {
         run(&up.config, "operate", "close-doors");
         let (gates, trust) =
-            (Vec::from_iter(up.config.gates().map(|it| it.1)), gate::trust(&up.config).unwrap());
+            (Vec::from_iter(up.config.gates().map(|it| it.1)), certificate::trust(&up.config).unwrap());
         let tickets = [2, 1].map(|player| run(&up.config, "ticket", &format!("--player {player}")));
         let listens = || TcpStream::connect(gates[0]).is_ok();
         signal_parts(&up, "control-", "STOP");

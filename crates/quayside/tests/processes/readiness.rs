@@ -3,9 +3,9 @@
 use std::fs;
 use std::path::Path;
 
-use quayside_server::Config;
-use quayside_server::files::Files;
-use quayside_server::membership::{Found, Stamp};
+use quayside_host::Config;
+use quayside_host::files::Files;
+use quayside_host::membership::{Found, Stamp};
 
 use crate::generations::succeed;
 use crate::quayside;

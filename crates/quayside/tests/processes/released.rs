@@ -5,12 +5,12 @@ use std::fs;
 use std::path::Path;
 
 use quayside_cluster::protocol::address::Group;
+use quayside_host::files::Files;
+use quayside_host::{Config, keys};
 use quayside_log::{Disk, Remains};
-use quayside_server::archive::{History, Kind, Unpacked};
-use quayside_server::files::Files;
-use quayside_server::launcher::Signal;
-use quayside_server::log::EngineDisk;
-use quayside_server::{Config, keys};
+use quayside_operations::launcher::Signal;
+use quayside_store::archive::{History, Kind, Unpacked};
+use quayside_store::log::EngineDisk;
 use quayside_wire::{Answer, Reason};
 use quayside_world::{Body, BodyId, Digest, InputNumber, TICKS_PER_SECOND, Tick};
 use tempfile::TempDir;

@@ -10,11 +10,13 @@ use std::time::Duration;
 use quayside_client::Client;
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
-use quayside_server::archive::broadcast::Broadcast;
-use quayside_server::config::{DEFAULT_STORE, Spare};
-use quayside_server::launcher::{Child, Home};
-use quayside_server::membership::Stamp;
-use quayside_server::{Config, Operator, gate, process};
+use quayside_host::config::{Broadcast, DEFAULT_STORE, Spare};
+use quayside_host::home::Home;
+use quayside_host::keys::certificate;
+use quayside_host::membership::Stamp;
+use quayside_host::{Config, process};
+use quayside_operations::launcher::Child;
+use quayside_server::Operator;
 use tempfile::TempDir;
 
 use crate::generations::succeed;
@@ -150,7 +152,7 @@ impl Machines {
         let count = Arc::downgrade(&accepted);
         let play = async move {
             let (gates, trust) =
-                (Vec::from_iter(config.gates().map(|it| it.1)), gate::trust(&config).unwrap());
+                (Vec::from_iter(config.gates().map(|it| it.1)), certificate::trust(&config).unwrap());
             let client = loop {
                 match Client::join(&gates, &trust, ticket.trim()).await {
                     Err(_) if count.strong_count() > 0 => {
@@ -325,7 +327,7 @@ fn a_spare_sets_aside_its_folders_of_another_generation() {
         let mut lineage = Stamp::lineage_in(&live).unwrap();
         lineage.generation += 1;
         fs::create_dir_all(&old).unwrap();
-        Stamp::new(lineage).write(&quayside_server::files::Files::real(), &old).unwrap();
+        Stamp::new(lineage).write(&quayside_host::files::Files::real(), &old).unwrap();
     }
     machines.kill(2);
     machines.see_move(3, 3);

@@ -3,11 +3,11 @@
 use std::fs;
 use std::path::Path;
 
+use quayside_host::Config;
+use quayside_host::membership::Stamp;
 use quayside_log::Residents;
-use quayside_server::Config;
-use quayside_server::archive::{History, Kind, Unpacked};
-use quayside_server::launcher::Signal;
-use quayside_server::membership::Stamp;
+use quayside_operations::launcher::Signal;
+use quayside_store::archive::{History, Kind, Unpacked};
 use quayside_wire::{Reason, TicketIssuer};
 use quayside_world::Tick;
 use serde_json::Value;

@@ -6,9 +6,9 @@ use std::process::Command;
 use std::time::Duration;
 
 use quayside_client::{Client, Update};
+use quayside_operations::launcher::{Child, Signal};
 use quayside_server::Operator;
-use quayside_server::archive::History;
-use quayside_server::launcher::{Child, Signal};
+use quayside_store::archive::History;
 use quayside_wire::Answer;
 use quayside_world::{Memo, Tick};
 use serde_json::Value;

@@ -10,14 +10,17 @@ use std::time::{Duration, Instant};
 
 use quayside_client::{Client, Error, Update};
 use quayside_cluster::{Address, Event};
+use quayside_host::clock::wall_time;
+use quayside_host::config::{Ports, Size};
+use quayside_host::home::Home;
+use quayside_host::keys::certificate;
+use quayside_host::sabotage::Sabotage;
+use quayside_host::{Config, keys};
+use quayside_operations::launcher::{Launcher, Signal};
 use quayside_rehearsal::replay;
-use quayside_server::archive::History;
-use quayside_server::config::{Ports, Size};
-use quayside_server::launcher::{Home, Launcher, Signal};
 use quayside_server::monitor::Status;
-use quayside_server::recorder::{self, wall_time};
-use quayside_server::sabotage::Sabotage;
-use quayside_server::{Config, Operator, gate, keys};
+use quayside_server::{Operator, recorder};
+use quayside_store::archive::History;
 use quayside_wire::{Answer, Area, PlayerId, Ticket, Time, Turnaway};
 use quayside_world::{BodyId, Intent, Stance, Tick};
 use tempfile::TempDir;
@@ -226,7 +229,7 @@ async fn play(config: &Config, player: PlayerId, count: &AtomicU64, over: &Atomi
     let mut last_refused_try = None;
     let mut client = loop {
         let tried = wall_time();
-        match Client::join(&gates, &gate::trust(config).unwrap(), &ticket).await {
+        match Client::join(&gates, &certificate::trust(config).unwrap(), &ticket).await {
             // P9: a busy computer may shut the doors for a while. `play_on` fails if they stay so, and
             // `close` if no overload was declared.
             Err(Error::TurnedAway { reason: Turnaway::Overloaded, retry_after }) => {

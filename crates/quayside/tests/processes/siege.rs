@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use mio::{Events, Poll};
 use quayside_cluster::protocol::address::Group;
 use quayside_cluster::protocol::calls::{Action, Call};
-use quayside_server::keys;
+use quayside_host::keys;
 use quayside_server::mesh::Mesh;
 use quayside_server::operator::Operator;
 use serde_json::Value;

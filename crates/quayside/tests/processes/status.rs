@@ -5,11 +5,14 @@ use std::time::Duration;
 
 use quayside_client::Client;
 use quayside_cluster::Address;
-use quayside_server::config::{Ports, Size};
-use quayside_server::launcher::{Home, Launcher, Signal};
-use quayside_server::recorder::wall_time;
-use quayside_server::sabotage::Sabotage;
-use quayside_server::{Config, Operator, gate, keys};
+use quayside_host::clock::wall_time;
+use quayside_host::config::{Ports, Size};
+use quayside_host::home::Home;
+use quayside_host::keys::certificate;
+use quayside_host::sabotage::Sabotage;
+use quayside_host::{Config, keys};
+use quayside_operations::launcher::{Launcher, Signal};
+use quayside_server::Operator;
 use quayside_wire::{Area, PlayerId, Ticket};
 
 use crate::operator::operate;
@@ -20,7 +23,7 @@ fn a_fresh_ticket_gets_in(config: &Config) -> bool {
     let ticket =
         keys::ticket_issuer(config).unwrap().issue(&Ticket::new(PlayerId(1), Area::Anywhere, expires));
     let (gates, trust) =
-        (Vec::from_iter(config.gates().map(|(_, address)| address)), gate::trust(config).unwrap());
+        (Vec::from_iter(config.gates().map(|(_, address)| address)), certificate::trust(config).unwrap());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     runtime.block_on(Client::join(&gates, &trust, &ticket)).is_ok()
 }

@@ -4,10 +4,11 @@ use std::fs;
 use std::path::Path;
 
 use quayside_client::{Client, Error};
+use quayside_host::{Config, keys};
+use quayside_operations::launcher::Signal;
+use quayside_server::Operator;
 use quayside_server::api::ApiClient;
-use quayside_server::archive::History;
-use quayside_server::launcher::Signal;
-use quayside_server::{Config, Operator, keys};
+use quayside_store::archive::History;
 use quayside_wire::{Area, PlayerId, Profile, Reason, Ticket, TicketIssuer, Time};
 use quayside_world::{PlayerRole, Tick, metres};
 use serde_json::Value;

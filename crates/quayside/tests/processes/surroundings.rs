@@ -9,9 +9,10 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use quayside_cluster::Address;
-use quayside_server::config::Size;
-use quayside_server::launcher::{Child, Signal};
-use quayside_server::{Config, Operator, keys, process};
+use quayside_host::config::Size;
+use quayside_host::{Config, keys, process};
+use quayside_operations::launcher::{Child, Signal};
+use quayside_server::Operator;
 
 use crate::generations::succeed;
 use crate::show::Show;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use quayside_server::Config;
+use quayside_host::Config;
 
 use crate::generations::succeed;
 use crate::quayside;

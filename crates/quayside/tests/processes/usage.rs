@@ -2,7 +2,7 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
 
-use quayside_server::Config;
+use quayside_host::Config;
 
 use crate::generations::succeed;
 use crate::worlds::contents;

@@ -4,12 +4,12 @@ use std::fs;
 use std::net::{TcpListener, UdpSocket};
 use std::time::Duration;
 
-use quayside_server::conditions::Conditions;
-use quayside_server::config::Size;
-use quayside_server::keys;
-use quayside_server::launcher::Signal;
-use quayside_server::monitor::Monitors;
-use quayside_server::sabotage::Sabotage;
+use quayside_host::conditions::Conditions;
+use quayside_host::config::Size;
+use quayside_host::keys;
+use quayside_host::sabotage::Sabotage;
+use quayside_operations::launcher::Signal;
+use quayside_server::ask::Monitors;
 
 use crate::operator::operate;
 use crate::show::Show;

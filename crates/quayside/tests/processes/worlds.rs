@@ -7,11 +7,12 @@ use std::process::Command;
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::lineage::Lineage;
-use quayside_server::archive::Kind;
-use quayside_server::config::{Ports, Size};
-use quayside_server::launcher::Signal;
-use quayside_server::membership::Stamp;
-use quayside_server::{Config, Operator};
+use quayside_host::Config;
+use quayside_host::config::{Ports, Size};
+use quayside_host::membership::Stamp;
+use quayside_operations::launcher::Signal;
+use quayside_server::Operator;
+use quayside_store::archive::Kind;
 use quayside_world::Tick;
 
 use crate::operator::operate;

@@ -1,4 +1,4 @@
-use quayside_server::config::Size;
+use quayside_host::config::Size;
 
 use crate::quayside;
 use crate::show::Show;

@@ -3,8 +3,8 @@
 use std::time::Instant;
 
 use quayside_cluster::Address;
-use quayside_server::config::Size;
-use quayside_server::launcher::Signal;
+use quayside_host::config::Size;
+use quayside_operations::launcher::Signal;
 
 use crate::show::Show;
 use crate::{PATIENCE, quayside, wait_until};

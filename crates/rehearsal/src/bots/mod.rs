@@ -45,7 +45,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use quayside_client::transport::{Route, Transport, Trust};
-use quayside_server::priority::Priority;
+use quayside_host::priority::Priority;
 use quayside_wire::{TicketIssuer, Time};
 use roaring::RoaringBitmap;
 use rustix::time::{ClockId, clock_gettime};

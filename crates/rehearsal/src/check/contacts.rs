@@ -137,7 +137,7 @@ mod tests {
 
     use quayside_cluster::protocol::ids::LotId;
     use quayside_cluster::protocol::tick_events::{Join, TickEvents};
-    use quayside_server::archive::Entry;
+    use quayside_store::archive::Entry;
     use quayside_world::{BodyId, Ground, Place, Venue};
 
     use super::*;

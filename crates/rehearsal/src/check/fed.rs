@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use quayside_cluster::{Address, Event};
-use quayside_server::Config;
+use quayside_host::Config;
 use quayside_server::recorder::Recorded;
 use quayside_wire::{TICK, Time};
 

@@ -44,9 +44,9 @@ use std::time::Duration;
 use anyhow::Context;
 use quayside_cluster::protocol::address::MachineId;
 use quayside_cluster::{Address, Event, Layout};
-use quayside_server::archive::History;
-use quayside_server::misuse;
+use quayside_host::misuse;
 use quayside_server::recorder::{Hole, Recorded, Records};
+use quayside_store::archive::History;
 use quayside_wire::Time;
 
 use crate::manifest::{Manifest, RunFolder};

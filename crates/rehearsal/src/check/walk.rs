@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, SyncSender};
 
 use quayside_cluster::protocol::finality::FullCheckpoint;
 use quayside_cluster::protocol::show::Usage;
-use quayside_server::archive::Entry;
+use quayside_store::archive::Entry;
 use quayside_wire::{Schedule, Time};
 use quayside_world::{Body, BodyId, Digest, Ground, Tick, Touch, Venue};
 use rayon::prelude::*;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::NodeId;
-use quayside_server::Config;
-use quayside_server::config::teams;
+use quayside_host::Config;
+use quayside_host::config::teams;
 
 use crate::run::PartState;
 use crate::scenario::{Fault, Harm, Pick, Target};
@@ -102,7 +102,7 @@ fn node_of(part: &Address) -> Option<NodeId> {
 
 #[cfg(test)]
 mod tests {
-    use quayside_server::config::{Ports, Size};
+    use quayside_host::config::{Ports, Size};
     use quayside_wire::Time;
 
     use super::*;

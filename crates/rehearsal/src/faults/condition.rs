@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use quayside_cluster::Address;
-use quayside_server::launcher::Signal;
-use quayside_server::sabotage::Sabotage;
-use quayside_server::stalls::Stalls;
+use quayside_host::sabotage::Sabotage;
+use quayside_host::stalls::Stalls;
+use quayside_operations::launcher::Signal;
 use quayside_wire::Time;
 
 use crate::run::Stage;

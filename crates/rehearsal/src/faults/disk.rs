@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 
-use quayside_server::priority::Priority;
+use quayside_host::priority::Priority;
 
 const BLOCK: u64 = 64 << 10;
 const ATTEMPTS: usize = 20;

@@ -14,8 +14,8 @@ use std::os::unix::process::ExitStatusExt;
 use std::time::Duration;
 
 use quayside_cluster::Address;
-use quayside_server::launcher::{Signal, sims_last};
-use quayside_server::recorder::wall_time;
+use quayside_host::clock::wall_time;
+use quayside_operations::launcher::{Signal, sims_last};
 use quayside_wire::Time;
 
 use self::aim::Victim;

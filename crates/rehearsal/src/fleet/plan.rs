@@ -9,8 +9,8 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use quayside_cluster::protocol::address::MachineId;
 use quayside_cluster::{Address, Layout};
-use quayside_server::config::{Dealer, Ports, Post, Size, teams};
-use quayside_server::{Config, keys, misuse};
+use quayside_host::config::{Dealer, Ports, Post, Size, teams};
+use quayside_host::{Config, keys, misuse};
 use serde::{Deserialize, Serialize};
 
 use crate::feeding::Feeding;
@@ -153,7 +153,7 @@ impl Plan {
             let host = &machines.hosts[machine];
             let next = ports.entry(host).or_insert(u32::from(machines.first_port));
             *next += 1;
-            quayside_server::config::address::join(host, *next - 1)
+            quayside_host::config::address::join(host, *next - 1)
         };
         self.machines = (0..machines.hosts.len()).map(&mut address).collect();
 

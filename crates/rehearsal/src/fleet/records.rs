@@ -10,7 +10,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use quayside_server::misuse;
+use quayside_host::misuse;
 
 use super::Plan;
 use crate::manifest::{Manifest, Network, Probes, RunFolder};

@@ -6,7 +6,7 @@
 use std::fs::File;
 
 use quayside_cluster::protocol::history::SEGMENT_TICKS;
-use quayside_server::archive::{History, Stretch};
+use quayside_store::archive::{History, Stretch};
 use quayside_world::{Digest, Tick};
 use rayon::prelude::*;
 

@@ -10,10 +10,11 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Instant;
 
+use quayside_host::Config;
+use quayside_host::config::StorePlace;
+use quayside_host::home::Home;
 use quayside_rules::{Acted, WholeShow};
-use quayside_server::Config;
-use quayside_server::archive::{BranchId, Entry, History, HistoryError, StorePlace, Stretch};
-use quayside_server::launcher::Home;
+use quayside_store::archive::{BranchId, Entry, History, HistoryError, Stretch};
 use quayside_world::{
     BodyId, Digest, Events, Piece, RULES_VERSION, Solver, TICKS_PER_SECOND, Tick, Touch, World,
 };

@@ -2,7 +2,7 @@
 
 use quayside_cluster::protocol::ids::LotId;
 use quayside_rules::WholeShow;
-use quayside_server::archive::{Entry, History, Stretch};
+use quayside_store::archive::{Entry, History, Stretch};
 use quayside_world::{Body, BodyId, Digest, Tick, Touch, World};
 use rustc_hash::FxHashMap;
 

@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::time::Duration;
 
-use quayside_server::launcher::{Child, Cores};
-use quayside_server::process;
+use quayside_host::process;
+use quayside_operations::launcher::{Child, Cores};
 use quayside_wire::Time;
 
 use crate::manifest::RunFolder;

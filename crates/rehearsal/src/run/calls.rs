@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use quayside_server::api::ApiClient;
 use quayside_server::api::cues::NewCue;
-use quayside_server::api::replies::Record;
+use quayside_store::feed::record::Record;
 use quayside_wire::{PlayerId, Time};
 
 use crate::scenario::{Call, Request, Scenario};

@@ -4,8 +4,8 @@ use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::Duration;
 
-use quayside_server::change::{Agent, Conductor, Step, Turn, Wish};
-use quayside_server::recorder::wall_time;
+use quayside_host::clock::wall_time;
+use quayside_operations::change::{Agent, Conductor, Step, Turn, Wish};
 use quayside_wire::Time;
 
 use super::Stage;

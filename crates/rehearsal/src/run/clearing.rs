@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
-use quayside_server::misuse;
+use quayside_host::misuse;
 
 use crate::manifest::RunFolder;
 

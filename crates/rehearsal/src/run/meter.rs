@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use quayside_cluster::Address;
-use quayside_server::launcher::Usage;
+use quayside_operations::launcher::Usage;
 
 use super::host::{self, CoreTimes};
 use crate::fleet::Counters;

@@ -16,9 +16,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use quayside_cluster::protocol::address::MachineId;
-use quayside_server::config::{Ports, Size};
-use quayside_server::recorder::wall_time;
-use quayside_server::{Config, keys};
+use quayside_host::clock::wall_time;
+use quayside_host::config::{Ports, Size};
+use quayside_host::{Config, keys};
 
 pub(crate) use self::bot_processes::BotProcesses;
 pub(crate) use self::clearing::make_ready;

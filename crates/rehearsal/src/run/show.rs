@@ -7,11 +7,11 @@ use anyhow::{bail, ensure};
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::DirectorId;
 use quayside_cluster::protocol::finality::CHECKPOINT_EVERY;
+use quayside_host::clock::wall_time;
+use quayside_operations::launcher::Interrupt;
 use quayside_server::Operator;
 use quayside_server::api::ApiClient;
-use quayside_server::archive::History;
-use quayside_server::launcher::Interrupt;
-use quayside_server::recorder::wall_time;
+use quayside_store::archive::History;
 use quayside_wire::Time;
 use quayside_world::{TICKS_PER_SECOND, Tick};
 

@@ -1,7 +1,7 @@
 //! Keeps a rehearsal's servers and its bots on separate cores, so that neither can starve the other.
 
-use quayside_server::launcher::Cores;
-use quayside_server::{Misuse, misuse};
+use quayside_host::{Misuse, misuse};
+use quayside_operations::launcher::Cores;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CoreSplit {

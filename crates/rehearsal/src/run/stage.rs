@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::NodeId;
-use quayside_server::Config;
-use quayside_server::conditions::Conditions;
-use quayside_server::launcher::{Cores, Launcher, Usage};
-use quayside_server::recorder::wall_time;
-use quayside_server::sabotage::Sabotage;
+use quayside_host::Config;
+use quayside_host::clock::wall_time;
+use quayside_host::conditions::Conditions;
+use quayside_host::sabotage::Sabotage;
+use quayside_operations::launcher::{Cores, Launcher, Usage};
 use quayside_wire::Time;
 use quayside_world::Tick;
 use serde::{Deserialize, Serialize};

@@ -13,7 +13,7 @@ mod tests;
 use std::path::Path;
 use std::time::Duration;
 
-use quayside_server::conditions::Conditions;
+use quayside_host::conditions::Conditions;
 use quayside_wire::PlayerId;
 use quayside_world::Venue;
 
@@ -61,22 +61,22 @@ pub struct Scenario {
 
 impl Scenario {
     /// `zones` are those of the machines that are to play it.
-    pub fn check_zones(&self, zones: &[String]) -> std::result::Result<(), quayside_server::Misuse> {
+    pub fn check_zones(&self, zones: &[String]) -> std::result::Result<(), quayside_host::Misuse> {
         if zones.is_empty() && self.faults.iter().any(|fault| fault.target == Target::Zone) {
-            return Err(quayside_server::misuse!("a fault of {} strikes a zone; add --zones", self.name));
+            return Err(quayside_host::misuse!("a fault of {} strikes a zone; add --zones", self.name));
         }
         Ok(())
     }
 
     pub fn load(path: &Path) -> Result<Scenario> {
-        let text = quayside_server::typed::text(path)
+        let text = quayside_host::typed::text(path)
             .map_err(|cause| ScenarioError::Unreadable { file: path.to_owned(), cause })?;
         Scenario::parse(path, &text)
     }
 
     /// The text of a scenario that can be kept in another folder: with any venue or rules that it names written into it.
     pub fn standalone(path: &Path) -> anyhow::Result<String> {
-        let text = quayside_server::typed::text(path)?;
+        let text = quayside_host::typed::text(path)?;
         let mut top: toml::Table = text.parse()?;
         let names_a_venue = top.get("venue").is_some_and(|venue| venue.get("file").is_some());
         if !names_a_venue && !top.contains_key("rules") {
@@ -87,7 +87,7 @@ impl Scenario {
             top.insert("venue".into(), toml::Value::try_from(scenario.venue.as_written())?);
         }
         if let Some(wasm) = &scenario.rules {
-            let refusal = |why| quayside_server::misuse!("the module that {} names {why}", path.display());
+            let refusal = |why| quayside_host::misuse!("the module that {} names {why}", path.display());
             quayside_rules::admit(wasm).map_err(refusal)?;
             top.insert("rules".into(), rules::inline(wasm));
         }

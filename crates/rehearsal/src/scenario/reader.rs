@@ -216,7 +216,7 @@ impl<'a> Field<'a> {
             let path = named.path()?;
             let unreadable =
                 |why| named.must_be(format!("a venue that can be read ({}: {why})", path.display()));
-            let text = quayside_server::typed::venue_text(&path).map_err(unreadable)?;
+            let text = quayside_host::typed::venue_text(&path).map_err(unreadable)?;
             return Venue::from_toml(&path.to_string_lossy(), &text).map_err(ScenarioError::Venue);
         }
         VenueSpec::deserialize(ValueDeserializer::from(self.value.clone()))

@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use quayside_cluster::OLD_LEASES_END_WITHIN;
+use quayside_host::keys::access::api_pass;
+use quayside_host::{Config, keys};
 use serde::de::DeserializeOwned;
 
 use super::{PREFIX, relay, replies};
-use crate::monitor::access::api_pass;
-use crate::monitor::{Monitors, Outgoing, Refused};
-use crate::{Config, keys};
+use crate::ask::{Monitors, Outgoing, Refused};
 
 /// Without giving up on the one before. A director that is paused or cut off must not use up a ban's second.
 const TRY_THE_NEXT_AFTER: Duration = Duration::from_millis(150);

@@ -105,7 +105,7 @@ pub fn read_set_list(toml: &str) -> Result<SetList, String> {
         cues.sort_by_key(|cue| cue.at);
         Ok(Item { title: title.into(), ticks: ticks(length_s)?, cues })
     };
-    let file: SetListFile = crate::typed::from_toml(toml)?;
+    let file: SetListFile = quayside_host::typed::from_toml(toml)?;
     Ok(SetList { items: file.item.into_iter().map(item).collect::<Result<_, String>>()? })
 }
 

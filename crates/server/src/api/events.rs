@@ -7,11 +7,11 @@ use std::sync::mpsc::{self, Receiver, Sender};
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::message::{AskFeed, FeedOutcome, FeedPage, Stored};
+use quayside_host::http::{Reply, Request};
+use quayside_store::feed::{ANSWERS_WITHIN, Cursor, MOST_EVENTS};
 use serde_json::json;
 
 use super::requests::bad;
-use crate::feed::{ANSWERS_WITHIN, Cursor, MOST_EVENTS};
-use crate::http::{Reply, Request};
 
 const USUAL_EVENTS: u32 = 1000;
 /// Each holds one of the server's turns, and calls need those too.

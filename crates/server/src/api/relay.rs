@@ -13,10 +13,9 @@ use quayside_cluster::protocol::calls::{
     self, Call, CallAttempt, CallError, CallId, CallReply, Caller, Conditions, LeaderTime, Query, Reply,
 };
 use quayside_cluster::protocol::lineage::ClusterId;
+use quayside_host::http::Request;
 use quayside_wire::{LoginId, Numbering, Time};
 use quayside_world::Tick;
-
-use crate::http::Request;
 
 /// Fewer than the server answers at once, so that a silent log does not hold up `/healthz`.
 const MOST_WAITING: usize = 40;

@@ -4,12 +4,13 @@
 use quayside_cluster::protocol::calls::{self, CallError, CallRecord, Found, Obstacle};
 use quayside_cluster::protocol::lineage::ClusterId;
 use quayside_cluster::protocol::set_list::BadSetList;
+use quayside_host::http::Reply;
+use quayside_store::feed::record::Record;
 use quayside_wire::Numbering;
 use serde::{Deserialize, Serialize};
 
 use super::cues::Programme;
 use super::queue::Queue;
-use crate::http::Reply;
 
 /// The status of a read that may show calls which are not confirmed.
 pub const UNCONFIRMED_READ: u16 = 203;
@@ -81,53 +82,10 @@ pub struct Player {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Record {
-    pub tick: u64,
-    pub by: String,
-    pub action: String,
-    pub player: Option<String>,
-    pub number: Option<String>,
-    pub body: Option<u32>,
-    pub name: String,
-    pub cue: Option<GivenCue>,
-    pub refused: Option<String>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct GivenCue {
-    pub number: u64,
-    pub tick: u64,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
 pub struct CurrentVenue {
     pub version: String,
     /// Without its terrain.
     pub toml: String,
-}
-
-impl Record {
-    /// With the public number of the player whom it names.
-    pub(crate) fn numbered(call: &CallRecord, numbering: Option<Numbering>) -> Record {
-        let number = call.action.player().zip(numbering).map(|(player, it)| it.public_number(player));
-        Record { number: number.map(|it| it.0.to_string()), ..call.into() }
-    }
-}
-
-impl From<&CallRecord> for Record {
-    fn from(call: &CallRecord) -> Record {
-        Record {
-            tick: call.tick.0,
-            by: call.by.clone(),
-            action: call.words(),
-            player: call.action.player().map(|player| player.id(call.login.as_ref()).as_str().into()),
-            number: None,
-            body: call.body.map(|body| body.0),
-            name: call.name.clone(),
-            cue: call.cue.map(|(number, tick)| GivenCue { number: number.0, tick: tick.0 }),
-            refused: call.refused.map(|error| error.to_string()),
-        }
-    }
 }
 
 pub(super) fn write(reply: calls::Reply, cluster: Option<ClusterId>, numbering: Option<Numbering>) -> Reply {

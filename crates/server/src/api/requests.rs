@@ -11,6 +11,8 @@ use quayside_cluster::protocol::calls::{
 };
 use quayside_cluster::protocol::set_list::SetCommand;
 use quayside_cluster::protocol::show::Module;
+use quayside_host::busy_reporter::processor_time;
+use quayside_host::http::{Reply, Request};
 use quayside_rules::{LEAD_TICKS, NotAdmitted};
 use quayside_wire::{Area, LoginId, Numbering, PlayerId, TICK, TicketKey};
 use quayside_world::{BodyId, Bounds, Venue, units};
@@ -19,8 +21,6 @@ use serde::de::DeserializeOwned;
 
 use super::cues::{NewCue, read_set_list};
 use super::queue::Rate;
-use crate::busy_reporter::processor_time;
-use crate::http::{Reply, Request};
 
 /// TOML may nest 80 tables, each under a key of 80 parts, and reading that recurses. Only what is used of it takes memory.
 const TOML_STACK_BYTES: usize = 256 << 20;
@@ -212,7 +212,7 @@ fn toml(
 }
 
 pub fn text(request: &Request) -> Result<String, Reply> {
-    crate::typed::decode(&request.body).map_err(bad)
+    quayside_host::typed::decode(&request.body).map_err(bad)
 }
 
 fn read_venue(text: &str) -> Result<Action, String> {

@@ -10,12 +10,12 @@ use std::time::Instant;
 
 use anyhow::anyhow;
 use quayside_gate::{Coder, Feed, Indexed, Indexer, Uncoded, Update};
+use quayside_host::priority::Priority;
+use quayside_host::stalls;
 use quayside_wire::Time;
 
 use super::mail::{self, Mailbox, Report, Reporter};
 use super::shared::Shared;
-use crate::priority::Priority;
-use crate::stalls;
 
 /// Two seconds of a full house. An indexer that is further behind loses scenes, and asks for those that it still needs.
 const MOST_QUEUED: usize = 4096;

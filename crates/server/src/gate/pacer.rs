@@ -3,9 +3,8 @@
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use quayside_host::stalls;
 use quayside_transport::Hub;
-
-use crate::stalls;
 
 const MEASURE_FOR: Duration = Duration::from_millis(200);
 /// Packets in that time. Waking costs several times what a packet does, as it finds the caches cold. So a quiet

@@ -13,10 +13,10 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use quayside_cluster::Address;
+use quayside_host::Config;
+use quayside_host::config::address;
 
 use super::frame::fingerprint;
-use crate::Config;
-use crate::config::address;
 
 const LOOK_UP_EVERY: Duration = Duration::from_millis(500);
 
@@ -194,9 +194,9 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
     use quayside_cluster::protocol::address::NodeId;
+    use quayside_host::config::{Ports, Size, Spare};
 
     use super::*;
-    use crate::config::{Ports, Size, Spare};
 
     /// Doubts every part again and again, as a mesh does, until `part` is found at `address`.
     fn await_address(directory: &mut Directory, config: &Config, part: Address, address: &str) {

@@ -8,9 +8,8 @@ use std::thread::{self, JoinHandle};
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::ReplicaId;
 use quayside_cluster::protocol::message::Excuse;
+use quayside_host::config::Moves;
 use serde::{Deserialize, Serialize};
-
-use crate::config::Moves;
 
 /// It is made with the key of the replica that is to be excused.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 use quayside_cluster::Address;
+use quayside_host::Config;
+use quayside_host::config::{Moves, address};
+use quayside_host::keys::Credentials;
 
 use super::Route;
 use super::excuses::AskExcuse;
 use super::frame::Hello;
 use super::link::{Breakage, Link};
-use crate::Config;
-use crate::config::{Moves, address};
-use crate::keys::Credentials;
 
 /// As [`Hello::moves`]: the caller holds no post, and has nothing to say after its hello.
 pub(super) const NO_POST: usize = u32::MAX as usize;

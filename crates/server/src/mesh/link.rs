@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 use quayside_cluster::{Address, Message};
+use quayside_host::keys::{Credentials, Editions, server_name};
+use quayside_host::membership::Provenance;
 use rustls::server::ParsedCertificate;
 use rustls::{ClientConnection, Connection, ServerConnection};
 use socket2::{SockRef, TcpKeepalive};
@@ -14,8 +16,6 @@ use super::Route;
 use super::backlog::Backlog;
 use super::callers::Origin;
 use super::frame::{self, Deframer, EncodedInputs, Flaw, Hello};
-use crate::keys::{Credentials, Editions, server_name};
-use crate::membership::Provenance;
 
 /// The most that is read from one connection, or written to it, before the part gets its turn.
 const TURN: usize = 512 << 10;

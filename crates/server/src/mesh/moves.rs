@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use quayside_cluster::protocol::message::Moved;
 use quayside_cluster::{Address, Message};
+use quayside_host::Config;
+use quayside_host::config::Moves;
 
 use super::Mesh;
 use super::excuses::Excuses;
 use super::frame::{self, Flaw, fingerprint};
 use super::herald::NO_POST;
 use super::link::Breakage;
-use crate::Config;
-use crate::config::Moves;
 
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 

@@ -6,9 +6,8 @@ use std::time::{Duration, Instant};
 use quayside_cluster::protocol::event::Traffic;
 use quayside_cluster::protocol::message::MessageTag;
 use quayside_cluster::{Address, Event};
+use quayside_host::Config;
 use rustc_hash::FxHashSet;
-
-use crate::Config;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 

@@ -32,7 +32,7 @@ impl StatusReport {
 }
 
 #[derive(Default)]
-pub(super) struct ConsoleCache {
+pub(crate) struct ConsoleCache {
     pub cluster_state: Option<Arc<ClusterState>>,
     events: VecDeque<(Time, Event)>,
     /// Each lot's latest. Only the leading director gets surveys, and only archives get every checkpoint part.

@@ -1,16 +1,16 @@
 //! What a part's machine gives it: processor time, and room on its disks. A thread of its own reads that, as a mount may hang.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use quayside_cluster::Address;
+use quayside_host::Launch;
+use quayside_host::config::StorePlace;
+use quayside_host::files::Space;
+use quayside_host::timings::{RECENT, syncs};
 use serde::{Deserialize, Serialize};
-
-use super::timings::{RECENT, syncs};
-use crate::Launch;
-use crate::archive::StorePlace;
 
 /// In each span of [`RECENT`].
 const READINGS: u32 = 10;
@@ -25,12 +25,6 @@ pub struct Machine {
     pub kept_waiting: f64,
     /// By what it holds: `data` for the part's own folder, and `store` for a store that is a folder.
     pub disks: BTreeMap<String, Space>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Space {
-    pub free_bytes: u64,
-    pub size_bytes: u64,
 }
 
 /// Linux's running totals. One that it does not give stays zero.
@@ -82,15 +76,6 @@ fn folders_of(Launch { config, me, data, .. }: &Launch) -> Vec<(&'static str, Pa
         }
         (Address::Archive(_) | Address::Log(..), _) => vec![("data", data.clone())],
         _ => Vec::new(),
-    }
-}
-
-impl Space {
-    /// None if the disk does not tell its size.
-    pub(crate) fn at(folder: &Path) -> Option<Space> {
-        let disk = rustix::fs::statvfs(folder).ok().filter(|disk| disk.f_blocks > 0)?;
-        let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
-        Some(Space { free_bytes: bytes(disk.f_bavail), size_bytes: bytes(disk.f_blocks) })
     }
 }
 

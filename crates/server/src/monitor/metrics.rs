@@ -10,10 +10,13 @@ use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::{Registry, Unit};
 use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::{Address, Event};
+use quayside_host::timings::{new_histogram, syncs};
 use quayside_wire::FINAL_WITHIN;
 
-use super::timings::{new_histogram, syncs};
 use super::{Machine, Status};
+
+/// The media type of what `/metrics` answers.
+pub const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Finest between the window's closing and the deadline.
 const LAG_BUCKETS_S: [f64; 12] = [0.31, 0.32, 0.33, 0.34, 0.35, 0.36, 0.38, 0.4, 0.5, 1.0, 2.0, 5.0];

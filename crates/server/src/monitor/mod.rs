@@ -3,15 +3,10 @@
 //! All of it is worked out from the part's events, and served from another thread, so that a part that
 //! hangs is reported as hung. It is also where the console looks, and where an operator's calls come in.
 
-pub mod access;
-mod ask;
 mod console_cache;
-mod disk_watch;
 mod machine;
 mod metrics;
-mod routes;
 mod silence;
-mod timings;
 mod touch;
 mod usage;
 mod vitals;
@@ -26,31 +21,28 @@ use quayside_cluster::protocol::address::ArchiveId;
 use quayside_cluster::protocol::calls;
 use quayside_cluster::protocol::message::{AskFeed, Stored, WallOffset};
 use quayside_cluster::{Address, Event, Message};
+use quayside_host::config::{Moves, Sharing, StorePlace};
+use quayside_host::disk_watch::{DiskTimer, Watched};
+use quayside_host::keys::certificate;
+use quayside_host::timings::Timings;
+use quayside_host::{Launch, keys};
+use quayside_store::archive::{Pruning, StoredLinks};
+use quayside_store::feed::Desk;
 use quayside_wire::Time;
 
-pub(crate) use self::ask::Outgoing;
-pub use self::ask::{Monitors, Refused};
 use self::console_cache::ConsoleCache;
 pub use self::console_cache::StatusReport;
-pub(crate) use self::disk_watch::{DiskTimer, Watched};
-pub use self::machine::{Machine, Space};
+pub use self::machine::Machine;
 use self::metrics::Metrics;
-pub use self::routes::OPEN_METRICS;
+pub use self::metrics::OPEN_METRICS;
 use self::silence::Silences;
-use self::timings::Timings;
-pub(crate) use self::timings::time_sync;
 use self::touch::Connectivity;
 pub(crate) use self::touch::OUT_OF_TOUCH;
 pub use self::usage::Usage;
 pub use self::vitals::Status;
 use self::vitals::Vitals;
 use crate::api::{FeedRelay, Relay};
-use crate::archive::{Pruning, Sharing, StorePlace, StoredLinks};
-use crate::config::Moves;
-use crate::feed::Desk;
-use crate::gate::certificate;
-use crate::repair::Whereabouts;
-use crate::{Launch, http, keys};
+use crate::whereabouts::Whereabouts;
 
 /// An operator's claim on a part ends by itself, in case they never come back.
 pub(crate) const CLAIM_LASTS: Duration = Duration::from_secs(30);
@@ -73,13 +65,13 @@ pub(crate) enum Call {
 
 /// The way from the monitor's threads to the part's loop.
 #[derive(Clone)]
-struct Calls {
-    queue: SyncSender<Call>,
-    waker: Arc<Waker>,
+pub(crate) struct Calls {
+    pub queue: SyncSender<Call>,
+    pub waker: Arc<Waker>,
 }
 
 impl Calls {
-    fn pass_on(&self, call: Call) {
+    pub fn pass_on(&self, call: Call) {
         // Relayed calls are sent again, and leave room for the others unless the loop hangs.
         if self.queue.try_send(call).is_ok() {
             let _ = self.waker.wake();
@@ -89,13 +81,13 @@ impl Calls {
 
 #[derive(Clone)]
 pub(crate) struct Monitor {
-    me: Address,
-    calls: Calls,
+    pub me: Address,
+    pub calls: Calls,
     /// A director's.
-    relay: Option<Arc<Relay>>,
-    feed_relay: Option<Arc<FeedRelay>>,
+    pub relay: Option<Arc<Relay>>,
+    pub feed_relay: Option<Arc<FeedRelay>>,
     /// An archive's.
-    links: Option<StoredLinks>,
+    pub links: Option<StoredLinks>,
     feed_desk: Option<Desk>,
     vitals: Arc<Mutex<Vitals>>,
     whereabouts: Arc<Mutex<Whereabouts>>,
@@ -104,7 +96,7 @@ pub(crate) struct Monitor {
 }
 
 impl Monitor {
-    /// Serves at the part's `monitor` address, if it has one. Each call wakes the part's loop.
+    /// Each call wakes the part's loop.
     pub fn open(
         launch @ Launch { config, me, data, build, .. }: &Launch,
         waker: Arc<Waker>,
@@ -135,23 +127,10 @@ impl Monitor {
         })?;
         let post = config.post(*me)?;
         monitor.vitals().status.usage.computer = Some(crate::effort::computer(post.host())?);
-        if let Some(address) = &post.monitor {
-            let listeners =
-                crate::listen::inner(address, &post.listen.monitor, &format!("parts.{me}.monitor"))?;
-            let routes = Arc::new(routes::Routes::new(
-                monitor.clone(),
-                keys::operator_verifier(config)?,
-                config.path.clone(),
-            )?);
-            let tls = keys::Credentials::load(&config.keys_folder(), *me)?.monitor;
-            for listener in listeners {
-                http::serve(listener, Some(tls.clone()), None, routes.clone())?;
-            }
-        }
         Ok((monitor, called))
     }
 
-    fn new(me: Address, calls: Calls) -> Monitor {
+    pub fn new(me: Address, calls: Calls) -> Monitor {
         let to_the_loop = calls.clone();
         let relay = Relay::new(move |call| to_the_loop.pass_on(Call::Relay(call)));
         let relay = matches!(me, Address::Director(_)).then(|| relay.into());
@@ -169,7 +148,7 @@ impl Monitor {
         }
     }
 
-    fn with_feed(mut self, config: &crate::Config) -> anyhow::Result<Monitor> {
+    fn with_feed(mut self, config: &quayside_host::Config) -> anyhow::Result<Monitor> {
         let (calls, monitor) = (self.calls.clone(), self.clone());
         let send = move |to, message: Message| calls.pass_on(Call::Send(to, message.into()));
         let stored = move || monitor.with_console_cache(|it| it.cluster_state.as_deref().map(Stored::of));
@@ -313,11 +292,11 @@ impl Monitor {
         self.whereabouts().moves = moves;
     }
 
-    fn whereabouts(&self) -> MutexGuard<'_, Whereabouts> {
+    pub fn whereabouts(&self) -> MutexGuard<'_, Whereabouts> {
         self.whereabouts.lock().expect("no holder panics")
     }
 
-    fn silences(&self) -> MutexGuard<'_, Silences> {
+    pub fn silences(&self) -> MutexGuard<'_, Silences> {
         self.silences.lock().expect("no holder panics")
     }
 
@@ -325,27 +304,27 @@ impl Monitor {
         self.vitals().status.going = true;
     }
 
-    fn claim(&self) {
+    pub fn claim(&self) {
         let (mut vitals, now) = (self.vitals(), Instant::now());
         vitals.claims.retain(|&ends| now < ends);
         vitals.claims.push_back(now + CLAIM_LASTS);
     }
 
     /// The oldest goes, so that every other operator's lasts at least as long as they think.
-    fn release(&self) {
+    pub fn release(&self) {
         self.vitals().claims.pop_front();
     }
 
     /// Until then, nothing but the claim keeps another operator from counting on this part.
-    fn release_once_draining(&self) {
+    pub fn release_once_draining(&self) {
         self.vitals().claims_until_draining += 1;
     }
 
-    fn status(&self) -> Status {
+    pub fn status(&self) -> Status {
         self.vitals().status()
     }
 
-    fn status_report(&self, after: Time) -> StatusReport {
+    pub fn status_report(&self, after: Time) -> StatusReport {
         let vitals = self.vitals();
         StatusReport {
             status: vitals.status(),
@@ -355,11 +334,11 @@ impl Monitor {
     }
 
     /// The part's loop takes this lock too, so `look` must only copy pointers.
-    fn with_console_cache<T>(&self, look: impl FnOnce(&ConsoleCache) -> T) -> T {
+    pub fn with_console_cache<T>(&self, look: impl FnOnce(&ConsoleCache) -> T) -> T {
         look(&self.vitals().console_cache)
     }
 
-    fn vitals(&self) -> MutexGuard<'_, Vitals> {
+    pub fn vitals(&self) -> MutexGuard<'_, Vitals> {
         self.vitals.lock().expect("no holder panics")
     }
 }

@@ -9,7 +9,7 @@ use quayside_cluster::{Address, Layout};
 const DEAD_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub(super) struct Silences(BTreeMap<Address, Instant>);
+pub(crate) struct Silences(BTreeMap<Address, Instant>);
 
 impl Silences {
     pub fn new(now: Instant, me: Address, layout: Layout) -> Silences {

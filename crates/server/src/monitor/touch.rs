@@ -10,7 +10,7 @@ use quayside_cluster::{Address, Message};
 pub(crate) const OUT_OF_TOUCH: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
-pub(super) struct Connectivity {
+pub(crate) struct Connectivity {
     pub control_heard: Option<Instant>,
     /// By shard: when it was first and last sent inputs since it last answered any.
     unanswered: BTreeMap<Group, (Instant, Instant)>,

@@ -9,18 +9,18 @@ use quayside_cluster::protocol::message::Timeliness;
 use quayside_cluster::protocol::message::WallOffset;
 use quayside_cluster::protocol::show::ShowHealth;
 use quayside_cluster::{Address, Event};
+use quayside_host::disk_watch::DiskWatch;
+use quayside_host::timings::Timings;
+use quayside_store::archive::Pruning;
 use quayside_wire::Time;
 use quayside_world::{TICKS_PER_SECOND, Tick};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use super::console_cache::ConsoleCache;
-use super::disk_watch::DiskWatch;
 use super::machine::Machine;
-use super::timings::Timings;
 use super::touch::{Connectivity, OUT_OF_TOUCH};
 use super::usage::Usage;
-use crate::archive::Pruning;
 
 /// An idle part's loop turns once a second.
 const HUNG_AFTER: Duration = Duration::from_secs(3);
@@ -152,7 +152,7 @@ impl Status {
 }
 
 #[derive(Default)]
-pub(super) struct Vitals {
+pub(crate) struct Vitals {
     pub console_cache: ConsoleCache,
     pub status: Status,
     pub disk: DiskWatch,
@@ -164,7 +164,7 @@ pub(super) struct Vitals {
     pub usage_told: Option<Instant>,
     pub certificate_ends: Option<Time>,
     /// For an archive: what its file has.
-    pub broadcast: Option<crate::archive::broadcast::Broadcast>,
+    pub broadcast: Option<quayside_host::config::Broadcast>,
     pub wall_offset: WallOffset,
     /// Whether the timekeepers' wall clocks are far from the venue's clock, and this machine's from theirs.
     pub clocks_apart: [bool; 2],

@@ -1,10 +1,10 @@
 //! Who is at the console's page, and their way to the cluster's API.
 
 use anyhow::ensure;
+use quayside_host::http::Method;
 use quayside_server::Operator;
 use quayside_server::api::{self, ApiClient};
-use quayside_server::http::Method;
-use quayside_server::monitor::Refused;
+use quayside_server::ask::Refused;
 use subtle::ConstantTimeEq;
 
 use crate::site::{Reply, Request};

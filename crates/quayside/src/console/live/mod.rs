@@ -12,8 +12,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use quayside_cluster::Address;
+use quayside_host::{Config, Misuse, misuse};
 use quayside_server::operator::Rebuild;
-use quayside_server::{Config, Misuse, Operator, api, misuse};
+use quayside_server::{Operator, api};
 use serde::Deserialize;
 
 use self::callers::{check_steward, forward, is_operator};

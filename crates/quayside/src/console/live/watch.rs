@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::control::ClusterState;
+use quayside_host::Config;
+use quayside_server::Operator;
 use quayside_server::monitor::{Status, StatusReport};
-use quayside_server::{Config, Operator};
 use quayside_wire::Time;
 
 use super::Pace;

@@ -10,9 +10,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use quayside_cluster::protocol::address::MachineId;
-use quayside_server::launcher::{Child, Home};
-use quayside_server::membership::Stamp;
-use quayside_server::{Config, Operator, process};
+use quayside_host::home::Home;
+use quayside_host::membership::Stamp;
+use quayside_host::{Config, process};
+use quayside_operations::launcher::Child;
+use quayside_server::Operator;
 use quayside_wire::PlayerId;
 use tempfile::TempDir;
 
@@ -242,7 +244,7 @@ impl Deployment {
         let (last, config) = (*told.values().flatten().max().unwrap(), self.config());
         let archive = config.layout.archives().next().unwrap();
         let there = Config::load(&self.file_of(config.parts[&archive].machine.0)).unwrap();
-        let history = quayside_server::archive::History::of(&there).unwrap();
+        let history = quayside_store::archive::History::of(&there).unwrap();
         wait_until("it is archived", || {
             let stored = history.segments().unwrap().last().map(|it| it.0);
             stored.is_some_and(|stored| stored > last + 90 && history.holes(stored).unwrap().is_empty())

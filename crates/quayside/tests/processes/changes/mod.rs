@@ -14,10 +14,11 @@ use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
-use quayside_server::change::{Conductor, Step, Wish};
-use quayside_server::config::Post;
-use quayside_server::launcher::Signal;
-use quayside_server::{Config, Operator};
+use quayside_host::Config;
+use quayside_host::config::Post;
+use quayside_operations::change::{Conductor, Step, Wish};
+use quayside_operations::launcher::Signal;
+use quayside_server::Operator;
 
 use self::deployment::{Attempt, Deployment};
 use self::stalls::{StallWatch, story};
@@ -525,7 +526,7 @@ fn the_last_final_ticks_can_be_asked_for_after_a_switch() {
         });
         let mut opening = None;
         wait_until("its opening is stored", || {
-            let stretch = || quayside_server::archive::History::of(&up.config).ok()?.last_stretch().ok();
+            let stretch = || quayside_store::archive::History::of(&up.config).ok()?.last_stretch().ok();
             opening =
                 std::thread::scope(|scope| scope.spawn(stretch).join().unwrap()).and_then(|it| it.opening);
             opening.is_some()

@@ -6,8 +6,8 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use quayside_server::launcher::Child;
-use quayside_server::{Config, process};
+use quayside_host::{Config, process};
+use quayside_operations::launcher::Child;
 
 use super::deployment::Deployment;
 use super::part;

@@ -1,0 +1,145 @@
+//! What a machine remembers of changes. It is JSON, as the next build reads it too.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use anyhow::Context;
+use quayside_cluster::protocol::address::Group;
+use quayside_host::files::Files;
+use quayside_host::home::Home;
+use quayside_host::keys::access::viewer_token;
+use quayside_host::process::at_once;
+use quayside_host::{Config, keys, misuse};
+use quayside_wire::Time;
+use rustls::ClientConfig;
+use serde::{Deserialize, Serialize};
+
+use super::decision::{Ballot, Outcome, tally};
+use super::line::Line;
+use super::orders::Change;
+
+/// For machines that were away when they ended.
+const REMEMBERED: usize = 32;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    /// Until its outcome has been carried out here.
+    pub open: Option<Entry>,
+    /// The latest last.
+    pub ended: Vec<Entry>,
+    /// The program that the last switch was to.
+    pub program: Option<PathBuf>,
+    /// Those that this machine has switched from, by their SHA-256. A supervisor that is started as one runs the other.
+    pub superseded: BTreeMap<String, PathBuf>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub change: Change,
+    pub ballot: Ballot,
+    /// Where this machine has its keys.
+    pub keys: PathBuf,
+    /// Where the new program is, once it has passed its check, and the SHA-256 and path of the one that runs.
+    pub programs: Option<(PathBuf, String, PathBuf)>,
+    pub halted: Option<Time>,
+    /// As the command measured it, or else for how long this machine was halted.
+    pub stop: Option<Duration>,
+    pub is_measured: bool,
+}
+
+impl Entry {
+    pub fn is_checked(&self) -> bool {
+        self.programs.is_some()
+    }
+}
+
+impl Ledger {
+    fn path(home: &Home) -> PathBuf {
+        home.changes().join("ledger.json")
+    }
+
+    pub fn load(home: &Home) -> anyhow::Result<Ledger> {
+        let path = Ledger::path(home);
+        match std::fs::read(&path) {
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
+                Ok(Ledger::default())
+            }
+            read => (read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?))).with_context(|| {
+                misuse!("cannot read {}; start this machine with an empty --data", path.display())
+            }),
+        }
+    }
+
+    /// Nothing is changed unless it is synced.
+    pub fn amend(&mut self, home: &Home, amend: impl FnOnce(&mut Ledger)) -> io::Result<()> {
+        let (mut next, files) = (self.clone(), Files::real());
+        amend(&mut next);
+        next.ended.drain(..next.ended.len().saturating_sub(REMEMBERED));
+        files.replace(&Ledger::path(home), &serde_json::to_vec_pretty(&next)?).map(|()| *self = next)
+    }
+
+    pub fn entries(&self) -> impl DoubleEndedIterator<Item = &Entry> {
+        self.ended.iter().chain(&self.open)
+    }
+
+    /// The change that is under way, or else the last for which ticks were stopped.
+    pub fn account(&self) -> Option<Account> {
+        let entry = self.open.as_ref().or(self.ended.iter().rfind(|it| it.halted.is_some()))?;
+        Some(Account {
+            what: entry.change.what.clone(),
+            outcome: entry.ballot.outcome,
+            stopped_at: entry.halted,
+            stop_ms: entry.stop.map(|it| it.as_millis() as u64),
+            is_measured: entry.is_measured,
+        })
+    }
+}
+
+/// A change, as `status` tells of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Account {
+    pub what: String,
+    /// None while it is under way.
+    pub outcome: Option<Outcome>,
+    /// By the wall clock.
+    pub stopped_at: Option<Time>,
+    pub stop_ms: Option<u64>,
+    /// Whether that is until a tick was final again. If the command did not live to see that, it is the least it can have been.
+    pub is_measured: bool,
+}
+
+/// By the machines of the control group.
+pub fn last_change(config: &Config, operator_token: &str) -> Option<Account> {
+    let (tls, token) = (keys::monitor_client(config).ok()?, viewer_token(operator_token));
+    let machines =
+        Vec::from_iter(config.layout.replicas_of(Group::Control).map(|it| config.parts[&it].machine));
+    let voters =
+        config.supervisors.iter().filter(|(it, _)| machines.contains(it) || config.is_on_one_computer());
+    let ask = |(&machine, address): (_, &String)| {
+        Line::new(machine, address, &tls).get::<Option<Account>>("/change", &token).ok().flatten()
+    };
+    let accounts = at_once(voters, ask).into_iter().flatten();
+    accounts.max_by_key(|it: &Account| (it.outcome.is_none(), it.stopped_at))
+}
+
+/// Asks each voter once, and waits for no more answers than decide it.
+pub fn ask_voters(change: &Change, tls: &Arc<ClientConfig>) -> Option<Outcome> {
+    let ((answer, answers), mut heard) = (mpsc::channel(), vec![None; change.voters.len()]);
+    for (nth, (&machine, address)) in change.voters.iter().enumerate() {
+        let (line, path, answer) = (Line::new(machine, address, tls), ballot_path(change), answer.clone());
+        std::thread::spawn(move || answer.send((nth, line.get(&path, "").ok().flatten())));
+    }
+    drop(answer);
+    answers.into_iter().find_map(|(nth, ballot)| {
+        heard[nth] = ballot;
+        tally(&heard)
+    })
+}
+
+pub fn ballot_path(change: &Change) -> String {
+    format!("/ballot?id={}", change.id)
+}

@@ -1,0 +1,194 @@
+//! Running parts as child processes of this one.
+
+mod child;
+mod cores;
+mod supervise;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use quayside_host::config::OWN_POST;
+use quayside_host::home::Home;
+use quayside_host::launch::FIRST_START;
+use quayside_host::{Config, process};
+
+use anyhow::Context;
+use quayside_cluster::Address;
+pub use rustix::process::Signal;
+
+pub use self::child::{Child, Usage};
+pub use self::cores::Cores;
+pub use self::supervise::{Interrupt, Supervisor};
+
+const STOP_WITHIN: Duration = Duration::from_secs(3);
+/// Ticks stand still meanwhile.
+const HANG_UP_WITHIN: Duration = Duration::from_millis(200);
+
+/// Starting hundreds of sim nodes takes a while, and nothing can happen without the other parts.
+pub fn sims_last<T>(parts: &mut BTreeMap<Address, T>) -> Vec<(Address, &mut T)> {
+    let mut parts = Vec::from_iter(parts.iter_mut().map(|(&part, value)| (part, value)));
+    parts.sort_by_key(|(part, _)| matches!(part, Address::Sim(_)));
+    parts
+}
+
+/// Dropping it kills every part that it started.
+pub struct Launcher {
+    pub config: Config,
+    pub home: Home,
+    /// Without them, parts run wherever this thread may.
+    pub cores: Option<Cores>,
+    /// The parts that are known, and not from any disk, never to have run in their generation.
+    pub(crate) never_started: Vec<Address>,
+    program: PathBuf,
+    /// Added to each part's command line.
+    flags: Vec<(&'static str, PathBuf)>,
+    running: BTreeMap<Address, Child>,
+    /// Parts that have disks are stopped, and none is started.
+    is_halted: bool,
+    /// By runs that are over.
+    used: BTreeMap<Address, Usage>,
+}
+
+impl Launcher {
+    /// `program` is a `quayside`.
+    pub fn new(program: &Path, config: Config, home: Home) -> Launcher {
+        let flags = vec![("--config", config.path.clone()), ("--data", home.0.clone())];
+        Launcher {
+            config,
+            home,
+            cores: None,
+            never_started: Vec::new(),
+            program: program.into(),
+            flags,
+            running: BTreeMap::new(),
+            is_halted: false,
+            used: BTreeMap::new(),
+        }
+    }
+
+    pub fn recording(mut self, folder: Option<PathBuf>) -> Launcher {
+        self.flags.extend(folder.map(|folder| ("--record", folder)));
+        self
+    }
+
+    pub fn sabotaged(mut self, folder: Option<PathBuf>) -> Launcher {
+        self.flags.extend(folder.map(|folder| ("--sabotage", folder)));
+        self
+    }
+
+    /// Does nothing if it is running, or halted.
+    pub fn start(&mut self, part: Address) -> anyhow::Result<()> {
+        if !(self.running.contains_key(&part) || self.is_halted && part.has_disk()) {
+            let mut command = process::child(&self.program);
+            command.arg("run").arg(part.to_string());
+            command.envs(self.config.parts.get(&part).map(|post| (OWN_POST, &post.inner)));
+            let is_first = self.never_started.extract_if(.., |it| *it == part).count() > 0;
+            command.env_remove(FIRST_START).envs(is_first.then_some((FIRST_START, "1")));
+            for (flag, path) in &self.flags {
+                command.arg(flag).arg(path);
+            }
+            let child = Child::spawn_on(self.cores.as_ref(), &mut command, &self.home.log(part));
+            self.running.insert(part, child.with_context(|| format!("cannot start {part}"))?);
+        }
+        Ok(())
+    }
+
+    pub fn child(&self, part: Address) -> Option<&Child> {
+        self.running.get(&part)
+    }
+
+    pub fn running(&self) -> usize {
+        self.running.len()
+    }
+
+    pub fn signal(&self, part: Address, signal: Signal) {
+        self.running.get(&part).inspect(|child| child.signal(signal));
+    }
+
+    /// Returns once it is gone.
+    pub fn kill(&mut self, part: Address) {
+        if let Some(mut child) = self.running.remove(&part) {
+            child.kill();
+            let used = self.used.entry(part).or_default();
+            *used = used.then(child.measure());
+        }
+    }
+
+    /// Returns once they are gone.
+    fn kill_all(&mut self) {
+        self.running.values().for_each(|child| child.signal(Signal::KILL));
+        Vec::from_iter(self.running.keys().copied()).into_iter().for_each(|part| self.kill(part));
+    }
+
+    /// Stops the parts that have disks where they are, or lets them go on.
+    pub fn set_halted(&mut self, is_halted: bool) {
+        if std::mem::replace(&mut self.is_halted, is_halted) != is_halted {
+            let with_disks = self.running.iter().filter(|(part, _)| part.has_disk());
+            with_disks
+                .for_each(|(_, child)| child.signal(if is_halted { Signal::STOP } else { Signal::CONT }));
+        }
+    }
+
+    /// The parts that have ended by themselves since the last call.
+    pub fn reap(&mut self) -> Vec<(Address, ExitStatus)> {
+        let ended = self.running.iter_mut().filter_map(|(&part, child)| Some((part, child.ended()?)));
+        let ended: Vec<_> = ended.collect();
+        ended.iter().for_each(|&(part, _)| self.kill(part));
+        ended
+    }
+
+    /// What each part has used, over all of its runs.
+    pub fn measure(&mut self) -> BTreeMap<Address, Usage> {
+        let mut usage = self.used.clone();
+        for (&part, child) in &mut self.running {
+            let used = usage.entry(part).or_default();
+            *used = used.then(child.measure());
+        }
+        usage
+    }
+
+    /// The end of a part's log, which says why it ended if it knew.
+    pub fn last_words(&self, process: impl std::fmt::Display) -> String {
+        let log = fs::read_to_string(self.home.log(process)).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(3)..].join("\n")
+    }
+
+    /// Stops every part. None hands its work over, as there is nobody to take it.
+    pub fn stop(&mut self) {
+        self.stop_by(Signal::INT, STOP_WITHIN);
+    }
+
+    /// Kills every part, but gives gates a moment to hang up, so that their players dial again at once.
+    pub fn clear(&mut self) {
+        for (part, child) in &self.running {
+            child.signal(if matches!(part, Address::Gate(_)) { Signal::INT } else { Signal::KILL });
+        }
+        self.kill_after(HANG_UP_WITHIN);
+    }
+
+    fn stop_by(&mut self, signal: Signal, within: Duration) {
+        if self.is_halted {
+            return self.kill_all();
+        }
+        for child in self.running.values_mut() {
+            child.measure();
+            child.signal(signal);
+            child.signal(Signal::CONT);
+        }
+        self.kill_after(within);
+    }
+
+    fn kill_after(&mut self, patience: Duration) {
+        let deadline = Instant::now() + patience;
+        while !self.running.is_empty() && Instant::now() < deadline {
+            sleep(Duration::from_millis(10));
+            self.reap();
+        }
+        self.kill_all();
+    }
+}

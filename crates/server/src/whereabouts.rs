@@ -1,0 +1,81 @@
+//! Where the parts are after moves to spares, as their monitors tell it.
+
+use std::collections::BTreeMap;
+use std::thread;
+
+use quayside_cluster::Address;
+use quayside_cluster::protocol::address::ArchiveId;
+use quayside_cluster::protocol::airing::{Airing, Channel};
+use quayside_cluster::repair::Report;
+use quayside_host::Config;
+use quayside_host::config::{Broadcast, Moves, teams};
+use serde::{Deserialize, Serialize};
+
+use crate::ask::Monitors;
+
+/// A part's answer to `GET /moves`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Whereabouts {
+    pub moves: Moves,
+    #[serde(default)]
+    pub report: Report,
+    pub is_ready: bool,
+    /// A control replica's: the directors and archives that it no longer hears.
+    #[serde(default)]
+    pub silent: Vec<String>,
+    /// An archive's: the others that it knows to have no history that its own copy lacks.
+    #[serde(default)]
+    pub covers: Vec<ArchiveId>,
+    #[serde(default)]
+    pub airs: Option<Airs>,
+}
+
+/// The broadcast, as the log has it. An archive's file counts as the operator's word on that, so a new archive's must agree.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Airs {
+    /// None if it has been switched off.
+    pub broadcast: Option<Broadcast>,
+}
+
+impl Airs {
+    /// `own` is what the part's file has. None if there has never been a broadcast, or it is not that one.
+    pub fn of(airing: &Airing, own: Option<Broadcast>) -> Option<Airs> {
+        let broadcast = own.filter(|it| airing.on_after(Channel::of(&it.to)).is_some());
+        (broadcast.is_some() || airing.is_switched_off).then_some(Airs { broadcast })
+    }
+
+    /// What the running archives tell of, if `config` has something else. Of those that differ, one that says off is believed.
+    pub fn unlike(config: &Config, answers: &Answers) -> Option<Airs> {
+        let told = config.layout.archives().filter_map(|it| answers.get(&it)?.airs.as_ref());
+        let believed = told.min_by_key(|it| (it.broadcast.is_some(), it.broadcast != config.broadcast));
+        believed.filter(|it| it.broadcast != config.broadcast).cloned()
+    }
+}
+
+impl Whereabouts {
+    pub fn knows(&self, moves: &Moves) -> bool {
+        self.moves.clone().merge(moves.clone()).is_empty()
+    }
+}
+
+pub type Answers = BTreeMap<Address, Whereabouts>;
+
+/// Brings `config` up to date with a running cluster. Returns what the replicas, directors and archives that answer have said.
+pub fn catch_up(config: &mut Config) -> anyhow::Result<Answers> {
+    loop {
+        let (monitors, before) = (&Monitors::new(config)?, config.moves());
+        let ask =
+            |part| Some((part, serde_json::from_slice(&monitors.ask(part, "", "GET /moves").ok()?).ok()?));
+        let answers: Answers = thread::scope(|scope| {
+            let askers = Vec::from_iter(
+                teams(config.layout).concat().into_iter().map(|part| scope.spawn(move || ask(part))),
+            );
+            askers.into_iter().filter_map(|asker| asker.join().expect("asking does not panic")).collect()
+        });
+        let believed = answers.iter().filter(|(part, _)| matches!(part, Address::Log(..)));
+        believed.for_each(|(_, answer)| config.follow(&answer.moves));
+        if config.moves() == before {
+            return Ok(answers);
+        }
+    }
+}

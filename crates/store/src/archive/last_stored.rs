@@ -1,0 +1,148 @@
+//! The last segment that an archive has stored. Each file of history names the one before it and none the one after, so a
+//! store that has lost its last files would look like one that ends there. The archive therefore notes its end after each
+//! upload, in the store and on its own disk.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use object_store::PutMode;
+use quayside_cluster::Address;
+use quayside_cluster::protocol::lineage::{Lineage, WorldId};
+use quayside_history::{BranchId, Line};
+use quayside_host::files::Files;
+use quayside_world::Tick;
+use serde::{Deserialize, Serialize};
+
+use super::census::{Census, CopyPlace};
+use super::stored::{compress, damaged, decompress};
+use super::{History, HistoryError, unless_lost};
+
+const NAME: &str = "last-stored";
+
+/// A branch's note lies outside its prefix, so that it outlasts the loss of all that.
+pub(super) fn name_for(line: &Line) -> String {
+    if line.tip() == BranchId::ROOT { NAME.into() } else { format!("{NAME}-{}", line.tip()) }
+}
+
+/// One that is lost, old or damaged only says less.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct EndNote {
+    pub world: WorldId,
+    pub generation: u32,
+    pub segment: Tick,
+    /// How many archives keep a copy of their own, or 1 if they share the store.
+    #[serde(default)]
+    pub copies: usize,
+    /// The name of the archive that wrote it.
+    #[serde(default)]
+    pub archive: Option<String>,
+    /// Where each archive's copy is, as far as that one knew.
+    #[serde(default)]
+    pub places: BTreeMap<String, CopyPlace>,
+    /// In a restore's: the lost cluster's archives all had one folder, so the new ones are expected to share this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_all: bool,
+}
+
+impl EndNote {
+    fn of(&Lineage { world, generation, .. }: &Lineage, copies: usize) -> EndNote {
+        let (archive, places, awaits_all) = Default::default();
+        EndNote { world, generation, segment: Tick::OPENING, copies, archive, places, awaits_all }
+    }
+
+    fn on_disk(path: &Path) -> Option<EndNote> {
+        serde_json::from_slice(&std::fs::read(path).ok()?).ok()
+    }
+
+    fn json(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("it is plain data")
+    }
+}
+
+pub struct LastStored {
+    path: PathBuf,
+    archive: Address,
+    copies: usize,
+    places: BTreeMap<String, CopyPlace>,
+}
+
+impl LastStored {
+    pub fn of(archive_folder: &Path, archive: Address, copies: usize) -> LastStored {
+        LastStored { path: archive_folder.join(NAME), archive, copies, places: BTreeMap::new() }
+    }
+
+    /// For an archive that keeps a copy of its own there.
+    pub(super) fn at(mut self, place: Option<CopyPlace>) -> LastStored {
+        if let Some(place) = place {
+            self.places = EndNote::on_disk(&self.path).map(|it| it.places).unwrap_or_default();
+            self.places.insert(self.archive.to_string(), place);
+        }
+        self
+    }
+
+    /// Each archive tells all the places that it knows, as one that has just started may fetch its last file from the first
+    /// that it hears. An archive's own word outranks another's.
+    pub(super) fn swap_places(&mut self, others: &BTreeMap<Address, String>) -> Option<String> {
+        for (teller, told) in others {
+            for (archive, place) in
+                serde_json::from_str::<BTreeMap<String, CopyPlace>>(told).unwrap_or_default()
+            {
+                if archive == teller.to_string() || !self.places.contains_key(&archive) {
+                    self.places.insert(archive, place);
+                }
+            }
+        }
+        self.places.get_mut(&self.archive.to_string())?.identify();
+        serde_json::to_string(&self.places).ok()
+    }
+
+    /// For a segment that is in the store. History is whole without the notes, so a failure holds nothing up.
+    pub fn note(&self, history: &History, ours: &Lineage, segment: Tick) {
+        let (archive, places) = (Some(self.archive.to_string()), self.places.clone());
+        let note = EndNote { segment, archive, places, ..EndNote::of(ours, self.copies) };
+        if let Err(error) = history.put_note(&note) {
+            tracing::debug!(%error, "cannot note in the store where it ends");
+        }
+        if let Err(error) = std::fs::write(&self.path, note.json()) {
+            tracing::debug!(%error, "cannot note on the archive's disk where the store ends");
+        }
+    }
+}
+
+impl History {
+    /// From now on its end is also held against the notes of any archives whose folders are in `parts`.
+    pub fn witnessed_by(mut self, parts: &Path) -> History {
+        let read = |folder: PathBuf| EndNote::on_disk(&folder.join(NAME));
+        self.witnesses.extend(Files::real().list(parts).unwrap_or_default().into_iter().filter_map(read));
+        self
+    }
+
+    /// Those of every copy, and of the witnesses.
+    pub(super) fn end_notes(&self) -> Result<Vec<EndNote>, HistoryError> {
+        let mut notes = self.witnesses.clone();
+        for copy in self.copies() {
+            notes.extend(copy.end_note(copy.line()?.tip())?);
+        }
+        Ok(notes)
+    }
+
+    pub(super) fn end_note(&self, branch: BranchId) -> Result<Option<EndNote>, HistoryError> {
+        let check = |bytes: &[u8]| serde_json::from_slice(&decompress(bytes)?).map_err(damaged);
+        unless_lost(self.wait(self.checked(&name_for(&Line::of_only(branch)), check)))
+    }
+
+    /// For a new store that is to be carried to one of so many archives. It must not pass for the only copy, should that one
+    /// never write to it.
+    pub(crate) fn note_copies(
+        &self,
+        ours: &Lineage,
+        copies: usize,
+        lost: &Census,
+    ) -> Result<(), HistoryError> {
+        self.put_note(&EndNote { awaits_all: lost.is_in_one_folder, ..EndNote::of(ours, copies) })
+    }
+
+    fn put_note(&self, note: &EndNote) -> Result<(), HistoryError> {
+        self.wait(self.put_with(&name_for(&self.line()?), &compress(&note.json()), PutMode::Overwrite.into()))
+    }
+}

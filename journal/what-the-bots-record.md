@@ -51,6 +51,8 @@ That counts against the venue. The kernel's own time of arrival would take the g
 
 ## The bots and their record in detail
 
+The threads of bots have [changed since](bots-that-wake-less.md).
+
 ### What bots need
 
 A thread plays a *group* of 500 bots, or 250 on a fleet, or 3,000 that are fed, in which an abuser counts as eight. A group has one UDP socket, so raise `net.core.rmem_max` to 4 MiB on the bots' machine, as on a gate's.

@@ -61,4 +61,6 @@ A thread that stalls for 200 ms in each second spoils no frame of a crowd as liv
 Shorter headers dealt the simulator's shows anew, and two of its tests at 100 kbit met faults that are rare.
 
 - **One drain of 270 shows passed the budget, with 100.6 kbit.** In one second the old gate spent a backup's whole bucket, and then the next partner sent two welcomes from its own. As a move ends, what the player can do without now makes room for that bucket. The fullest second of the 270 is then 99.5.
-- **One show of 24 with a cut had three late cues.** Both gates sent every final tick for 4 s, and the same cues too, beside ten pongs a second. That is [bug 148](bugs/bug-148-two-sound-gates-on-a-thin-line.md), whose late cues were thus only rare. It was not mended.
+- **One show of 24 with a cut had three late cues.** Both gates sent every final tick for 4 s, and the same cues too, beside ten pongs a second. That is [bug 148](bugs/bug-148-two-sound-gates-on-a-thin-line.md), whose late cues were thus only rare.
+  The trace also had up to ten packets a second that only named a partner whom the player knew of, and could not dial yet. A name is now repeated only to one who lacks it. None of the 24 shows then has a late cue, or passes the budget, which three had, by up to 10%.
+  Nothing bounds what two gates send in a cut, so both may only have become rarer.

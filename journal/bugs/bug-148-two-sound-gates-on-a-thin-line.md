@@ -39,3 +39,5 @@ The simulator's passing tests at 100 kbit therefore have little margin: a change
 
 **Since [less cover and fewer copies](../needless-cover.md),** no cue is late in 144 shows with a cut, or in the 270 with a death, a pause or a drain. Both expected failures are now tests, and the second shares its shows with the budget's.
 We did not trace which change did it, and a build a few commits earlier still had late cues in a cut, so they may only be rare. The budget is still passed in a cut, by 0.8% in the first show found. Its first two seeds no longer show that, so its test looks at up to 24.
+
+**Since [a partner's name is not repeated to one who has it](../slack-under-the-ceiling.md#low-budgets-dealt-anew),** the budget holds in those 24 shows too, and that expected failure is a test. It may only be rarer.

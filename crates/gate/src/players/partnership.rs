@@ -152,7 +152,8 @@ impl Partnership {
             if has_former {
                 self.has_another = !matches!(self.former, Some(Former::Gate(_)));
             }
-            if self.state.is_none() {
+            // One who has the name gains nothing by hearing it again, and each time costs a packet.
+            if self.state.is_none() && serial != self.serial {
                 self.telling = self.telling.max(ROUNDS_BETWEEN_TELLINGS);
             }
             return;

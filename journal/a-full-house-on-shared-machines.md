@@ -351,3 +351,20 @@ And what breaks first at 100,000, now that shedding stops when it no longer help
 
 Most slow answers are shared by a whole shard, and home shards have made shards cheap for gates. Do eight shards of 5,000 answer sooner than four of 10,000, and what do they cost?
 And do [hedged inputs](hedged-inputs.md) help on real hosts, where they also add to the log's load? Both turn on hosts that stall, which one computer lacks. One set plays eight shards, four, the build before hedging, and eight again.
+
+**Neither showed a gain, on a set that was too bad to show a small one.** 037c5f94 and a662728f, without link-time optimisation, on 84 machines. The hosts grew better from run to run, so the first and last columns, which are alike, differ most.
+
+| | [Eight shards](../benchmarks/runs/shared-machines/t1-peak-eight-shards-037c5f94.json) | [Four](../benchmarks/runs/shared-machines/t2-peak-037c5f94.json) | [Eight, before hedging](../benchmarks/runs/shared-machines/t3-peak-eight-shards-a662728f.json) | [Eight again](../benchmarks/runs/shared-machines/t4-peak-eight-shards-037c5f94.json) |
+|---|---|---|---|---|
+| Machines that lost over a quarter of their time | 17 | 15 | 10 | 12 |
+| Verdict | Void | Fail | Void | Fail |
+| Late ticks | 403 | 209 | 264 | 170 |
+| Median tick: sealed, final | 327, 369 | 322, 354 | 324, 361 | 319, 345 |
+| Acknowledgement: median, p99 | 33, 158 | 34, 97 | 33, 106 | 30, 81 |
+| An input is missing, at worst | 354 | 248 | 301 | 219 |
+| The log's cores | 8.8 | 6.1 | 8.6 | 8.5 |
+| A relay's worst delay | 826 | 435 | 5,043 | 357 |
+
+- **Shards stay at 10,000.** Eight cost two fifths more, and a tick then waits for the slowest of twice as many leaders.
+- **Hedging did no harm that we could see.** Gates sent the log 4 to 15% more bytes.
+- **[Trunks that redial](trunks-that-redial.md) ended the relays' hold-up.** They did so 31 times in the three runs that had them, and the run without them had its 5 s again.

@@ -143,13 +143,14 @@ impl Shard {
         self.intake.add(now, gate, submit.inputs, sealed);
     }
 
-    /// How many more inputs a leader may decide in this wake. A slow one has one share under way at a time, and none beside a seal.
-    /// Nor does it decide any while it hands over: they would be thrown away, and its successor would wait for them.
+    /// How many more inputs a leader may decide in this wake. One that stays slow has one share under way at a time, and none
+    /// beside a seal. That is a share or two in a tick if commits take long, so it must not follow from a mere stall.
+    /// A slow one decides none while it hands over: they would be thrown away, and its successor would wait for them.
     fn room(&self, now: Time) -> usize {
         let is_under_way =
             |it: &Uncommitted| it.sealed > self.state.sealed || it.owed() >= self.inputs_in_a_wake;
-        if self.pace.is_slow(now)
-            && (!self.may_propose || self.uncommitted.as_ref().is_some_and(is_under_way))
+        if (self.pace.is_slow(now) && !self.may_propose)
+            || (self.pace.stays_slow(now) && self.uncommitted.as_ref().is_some_and(is_under_way))
         {
             return 0;
         }

@@ -93,6 +93,18 @@ fn an_overload_of_twenty_times_what_a_shard_can_do_makes_no_tick_late() {
     assert!(worst.iter().all(|&it| it <= quayside_wire::FINAL_WITHIN), "ticks were late, by up to {worst:?}");
 }
 
+/// It has the time for nearly all of them. When each stall was taken for a slow machine, one in twenty was refused.
+#[test]
+fn a_busy_leader_that_loses_a_third_of_its_time_in_short_stalls_refuses_under_one_input_in_fifty() {
+    let show = |seed| one_show(seed, |_| Script::with_a_shaky_leader(seed, 25));
+    let shows: Vec<Summary> = (0..6).into_par_iter().map(show).collect();
+    let sum = |figure: fn(&Summary) -> u64| shows.iter().map(figure).sum::<u64>();
+    assert!(shows.iter().any(|it| it.slowest_answer > Duration::from_millis(300)), "it never fell behind");
+    let (refused, accepted) = (sum(|it| it.refused_in_time), sum(|it| it.accepted));
+    assert!(50 * refused < accepted + refused, "{refused} were refused in time, and {accepted} accepted");
+    assert_eq!(sum(|it| it.late_ticks), 0);
+}
+
 /// The flood is twice what the log can do, and five times what all the players need of it.
 #[test]
 fn a_stolen_key_that_floods_the_log_makes_no_tick_late_has_no_input_refused_and_closes_no_door() {

@@ -340,7 +340,7 @@ And what breaks first at 100,000, now that shedding stops when it no longer help
 
 - **Larger gates cost a tenth less,** but their rounds end 6 ms later, and the busiest machines were 85% full.
 - **A shard of 10,000 has no room to be slow.** With 40 gates, one leader's machine lost a tenth to a third of its time, and fell behind. Its ten gates sent everything again, which trebled their batches, so its successor was behind too.
-  In that second 120,000 inputs missed their seal, and that alone missed seven guards.
+  In that second 120,000 inputs missed their seal, and that alone missed seven guards. The cause was [the leader's own pace](bugs/bug-a-stall-taken-for-a-slow-leader.md), more than those resends.
 - **Most of an answer's time is the log's.** A gate's slowest answer in a typical tick took 30 to 39 ms, and the gates of one shard rose and fell together.
 - **The control group's lead went round every 3 s.** A leader's lag includes its own busy turns and its machine's tunnel, so a follower always looks three times as quick. Its seals have 200 ms to spare, and we found no tick that it cost.
   We left it: to remember a replica's lag from when it led would keep the lead from a machine that has recovered.

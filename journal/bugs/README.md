@@ -509,3 +509,4 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [Samples that went nowhere, and bodies that outlived their client](bug-samples-that-went-nowhere.md)
 - [An id that was copied from `operate` named another player](bug-an-escaped-id-was-another.md)
 - [The concert's test waited at a shut door](bug-the-concert-test-at-a-shut-door.md)
+- [A leader's stall was taken for a slow machine](bug-a-stall-taken-for-a-slow-leader.md), and cost most of its inputs

@@ -16,6 +16,9 @@ That segment names the link which the cut needs. The two objections of the earli
 
 The rules of age are as they were: all that was read before the hole must be old enough, and so must the checkpoint after it. A fork is never passed.
 
+**A wrong guess:** that such a cut is the one that a whole copy makes. The first test's history had no assignment. With one, the two cuts differ, and a store that was given the other's called that a fork.
+Two cuts are now compared without their assignments: `a_cut_that_a_hole_has_left_without_the_lots_nodes_is_no_fork_of_a_whole_copys`.
+
 **Rejected.** Keeping the last assignment from before the hole, which may be wrong.
 
 **Tests.** `a_copy_with_a_hole_is_pruned_beyond_it_with_no_other_copys_cut` was expected to fail, and passes. `a_cut_beyond_holes_is_the_one_that_a_whole_copy_makes` compares the openings for five sets of holes, and `a_hole_makes_no_young_history_go` holds the age.

@@ -313,8 +313,8 @@ impl Copies {
         Time::NEVER
     }
 
-    /// A copy can be pruned past a hole only at another's cut. That is worth fetching, with all that follows it, if more files
-    /// will then go than have come.
+    /// A copy can be pruned past a hole that hides an opening only at another's cut. That is worth fetching, with all that follows
+    /// it, if more files will then go than have come.
     fn gains_room_by_a_cut(&self, archived: Tick) -> bool {
         let cut = self.lacking.cut;
         self.own.as_ref().is_some_and(|own| {

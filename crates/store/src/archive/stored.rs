@@ -292,7 +292,7 @@ impl StoredFile {
 
     /// Two builds of one format write the same history with different headers.
     pub fn says_the_same_as(&self, bytes: &[u8]) -> bool {
-        let link = |bytes| Unpacked::of(bytes).ok().map(|it| it.link());
+        let link = |bytes| Unpacked::of(bytes).ok().map(|it| it.link_of_any_copy());
         self.bytes == bytes || link(bytes).is_some_and(|theirs| Some(theirs) == link(&self.bytes))
     }
 }
@@ -337,6 +337,14 @@ impl Unpacked {
 
     pub fn link(&self) -> Link {
         link(&self.header, &self.plain[self.content_at..])
+    }
+
+    /// As [`Unpacked::link`], but without a cut's assignment. A copy that was pruned beyond a hole may not know that.
+    fn link_of_any_copy(&self) -> Link {
+        let Ok(mut opening) = self.opening() else { return self.link() };
+        let Some(cut) = &mut opening.pruned else { return self.link() };
+        cut.assignment = Assignment::default();
+        link(&self.header, &encode(&(opening, self.origin().ok())))
     }
 
     /// With the link of the file before it, and any idle ticks between the two.

@@ -4,6 +4,8 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::time::Instant;
 
+use quayside_cluster::protocol::address::NodeId;
+use quayside_cluster::protocol::assignment::{Assignment, LotAssignment};
 use quayside_host::config::{Retention, WhenFull};
 use quayside_host::files::Space;
 
@@ -218,6 +220,29 @@ fn a_cut_beyond_holes_is_the_one_that_a_whole_copy_makes() {
             assert_eq!(hall.read_through().unwrap(), [Tick(cut + 1), hall.world.tick()]);
         }
     }
+}
+
+#[test]
+fn a_cut_that_a_hole_has_left_without_the_lots_nodes_is_no_fork_of_a_whole_copys() {
+    let (mut hall, whole) = (Hall::open(), History::over(Arc::new(InMemory::new())).unwrap());
+    let by_lot = vec![LotAssignment { owner: NodeId(1), understudies: Vec::new() }];
+    let assignment = Assignment { by_lot, ..Assignment::default() };
+    hall.run(300, |it| it.assignment = (it.tick == Tick(1)).then(|| assignment.clone())).unwrap();
+    (0..3).for_each(|_| hall.have_a_visit().unwrap());
+    hall.history.copy_to(&whole, |_, _| true).unwrap();
+    hall.lose(420);
+    let [mut holed, sound] = [&hall.history, &whole].map(|history| {
+        crate::generation::prune_through(history, Tick(900)).unwrap();
+        history.last_stretch().unwrap()
+    });
+    assert_ne!(holed.opening, sound.opening, "the hole has hidden nothing");
+    whole.copy_to(&hall.history, |_, _| true).unwrap();
+    hall.history.copy_to(&whole, |_, _| true).unwrap();
+
+    let mut other = holed.opening.take().unwrap();
+    other.doors_closed ^= true;
+    let other = StoredFile::cut(&holed.header, &other, Some(SCHEDULE));
+    assert!(matches!(whole.put(&[other]), Err(HistoryError::Fork(_))));
 }
 
 #[test]

@@ -166,22 +166,22 @@ fn a_budget_holds_while_partners_cover_a_gate_that_is_slow_stalls_dies_or_is_dra
 #[test]
 fn the_ceiling_holds_while_partners_wrongly_think_each_other_dead() {
     let cases = [(false, false), (true, false), (false, true)];
-    let shows = shows(3, |seed| {
-        let (hears, is_heard) = cases[seed as usize];
-        let faults = vec![strike(seed, Harm::LosePartners { hears, is_heard }, 0, 5000, 2500)];
-        // With an answer to send in every tick, the second is full by more than a new deal changes.
-        let mut script = crowded(steady(seed, faults));
-        script.habits.eager = true;
-        script
-    });
-    assert_final_state_was_on_time("estranged", &shows);
-    for show in shows {
-        assert!(
-            show.received.doubled > 1000
-                && (183_000..=200_000).contains(&show.received.most_bits_in_a_second),
-            "{:?}",
-            show.received
-        );
+    // Only with an answer to send in every tick is the second sure to be full.
+    for (eager, fullest) in [(false, 0..=200_000), (true, 183_000..=200_000)] {
+        let shows = shows(3, |seed| {
+            let (hears, is_heard) = cases[seed as usize];
+            let faults = vec![strike(seed, Harm::LosePartners { hears, is_heard }, 0, 5000, 2500)];
+            let mut script = crowded(steady(seed, faults));
+            script.habits.eager |= eager;
+            script
+        });
+        assert_final_state_was_on_time("estranged", &shows);
+        for Summary { received, .. } in shows {
+            assert!(
+                received.doubled > 1000 && fullest.contains(&received.most_bits_in_a_second),
+                "{received:?}"
+            );
+        }
     }
 }
 

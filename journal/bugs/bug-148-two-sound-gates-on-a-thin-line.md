@@ -41,3 +41,6 @@ The simulator's passing tests at 100 kbit therefore have little margin: a change
 We did not trace which change did it, and a build a few commits earlier still had late cues in a cut, so they may only be rare. The budget is still passed in a cut, by 0.8% in the first show found. Its first two seeds no longer show that, so its test looks at up to 24.
 
 **Since [a partner's name is not repeated to one who has it](../slack-under-the-ceiling.md#low-budgets-dealt-anew),** the budget holds in those 24 shows too, and that expected failure is a test. It may only be rarer.
+
+**It is only rarer.** Of 96 further shows, with the cut at the same moments, three passed the budget, by up to 4.2%, and another had one late cue.
+`a_budget_of_100_kbit_holds_then_in_every_show_of_many` is expected to fail. No test shows the late cue, as it would take hundreds of shows to be sure of one.

@@ -75,6 +75,6 @@ So with the syncs in series we are 6 ms from the floor, and the guard is below i
 
 ## The model
 
-`log::tests::model::tail_slots` runs the real choice of slot and the real rule for a start. Writes end in any order, fail or are torn, while terms change, entries are replaced, snapshots come and the replica restarts.
+`consensus::model::tail_slots` runs the real choice of slot and the real rule for a start. Writes end in any order, fail or are torn, while terms change, entries are replaced, snapshots come and the replica restarts.
 A power cut must leave what memory held at the last promise, or at some time since, which is all that the rest of the model asks of a disk. That holds in all 14,086,970 states with four entries, and the usual test has three.
 It finds five planted flaws. A tail may not overtake a new term or a snapshot, since a start could not then tell it from a stale one.

@@ -245,4 +245,4 @@ We need this: whatever is ever decided on a promise of an earlier incarnation of
 - **A first start** has no earlier incarnation. However late it comes, it is like a replica that has been trusted, and cut off, since the opening.
 - **A first boot.** A world opens only when every disk of every group is flagged as recovered. So once there is a world, a disk without it is an old one.
 
-The code is `crates/log/src/consensus/safety/`, the only code that touches the Raft library.
+The code is `crates/consensus/src/safety/`, the only code that touches the Raft library.

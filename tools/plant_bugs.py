@@ -24,15 +24,15 @@ CRATES = "crates/"
 BUGS = {
     # Followers tell their leader that they have an entry while it is still on its way to the disk.
     "acknowledge-before-sync": [
-        ("log/src/consensus/safety/mod.rs", "!matches!(message.msg_type, ", "!(BUG && message.msg_type == MessageType::MsgAppendResponse) && !matches!(message.msg_type, "),
+        ("consensus/src/safety/mod.rs", "!matches!(message.msg_type, ", "!(BUG && message.msg_type == MessageType::MsgAppendResponse) && !matches!(message.msg_type, "),
     ],
     # They tell only each other too soon, so their leader still answers no player before it should.
     "copy-before-sync": [
-        ("log/src/consensus/safety/mod.rs", "promises.extend(made.into_iter()", "if BUG { self.outgoing.append(&mut promises); }\npromises.extend(made.into_iter()"),
+        ("consensus/src/safety/mod.rs", "promises.extend(made.into_iter()", "if BUG { self.outgoing.append(&mut promises); }\npromises.extend(made.into_iter()"),
     ],
     # A follower counts what another acknowledged to an earlier leader.
     "earlier-term-counts": [
-        ("log/src/consensus/safety/follower_commit.rs", "held.term == term", "held.term == term || BUG && held.term < term"),
+        ("consensus/src/safety/follower_commit.rs", "held.term == term", "held.term == term || BUG && held.term < term"),
     ],
     # Every lane agrees on a halo that is half as deep as a tick can reach.
     "thin-halo": [
@@ -44,7 +44,7 @@ BUGS = {
     ],
     # A replica believes its disk, however old or empty.
     "old-disk-votes": [
-        ("log/src/consensus/safety/recovery.rs", "phase: Phase::Suspect,", "phase: if BUG { Phase::Trusted } else { Phase::Suspect },"),
+        ("consensus/src/safety/recovery.rs", "phase: Phase::Suspect,", "phase: if BUG { Phase::Trusted } else { Phase::Suspect },"),
     ],
     # A shard decides a resent input afresh, and does not notice.
     "no-duplicate-check": [

@@ -10,8 +10,8 @@ use std::{fs, io};
 
 use quayside_cluster::protocol::entry::Entry;
 use quayside_host::files::Files;
-use quayside_log::{Disk, HardState, Write};
 use quayside_store::log::EngineDisk;
+use quayside_consensus::{Disk, HardState, Write};
 
 const WRITES: u64 = 6;
 

@@ -2,7 +2,7 @@
 //!
 //! Silence alone shows nothing: a leader may be slow, or have nothing to say. So a replica that has been called and has
 //! said nothing since is *hailed*, and it answers a hail at once. One that is hailed again and again over the same
-//! silence knows that its answers are lost, and gives up the lead (`log::consensus::leadership::callers`).
+//! silence knows that its answers are lost, and gives up the lead (`consensus::leadership::callers`).
 
 use std::collections::BTreeMap;
 

@@ -49,10 +49,11 @@ fn the_protocol_imports_nothing_else_of_the_crate() {
 #[test]
 fn only_the_code_that_keeps_raft_safe_uses_the_raft_library() {
     let uses_raft = |code: &str| code.split(|c| !is_in_path(c)).any(|path| path.starts_with("raft::"));
-    let users: Vec<_> = sources("log").into_iter().filter(|(_, code)| uses_raft(code)).collect();
+    assert!(!sources("log").iter().any(|(_, code)| uses_raft(code)), "`log` uses `raft`");
+    let users: Vec<_> = sources("consensus").into_iter().filter(|(_, code)| uses_raft(code)).collect();
     assert!(!users.is_empty(), "the imports were not found");
     for (module, _) in users {
-        assert!(module.join("::").starts_with("consensus::safety"), "{module:?} uses `raft`");
+        assert!(module.join("::").starts_with("safety"), "{module:?} uses `raft`");
     }
 }
 

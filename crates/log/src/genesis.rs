@@ -15,6 +15,7 @@ use quayside_cluster::protocol::lineage::Lineage;
 use quayside_cluster::protocol::message::LogEnd;
 use quayside_cluster::protocol::packed::Packed;
 use quayside_cluster::protocol::tick_events::TickEvents;
+use quayside_consensus::{HardState, Write};
 use quayside_wire::{Schedule, Time};
 use quayside_world::{
     Body, Bounds, Digest, Input, MAX_MOVE, MemberHash, RULES_VERSION, StateSum, Tick, Venue,
@@ -22,7 +23,7 @@ use quayside_world::{
 
 use super::control::{Beginning, Residents};
 use super::shard::{Answered, ShardRemains};
-use super::{HardState, Unreadable, Write, check_entry, check_snapshot, control, encode};
+use super::{Unreadable, check_entry, check_snapshot, control, encode};
 
 /// The control group waits for a shard that is half as far behind it.
 const MOST_TICKS_BEHIND: u64 = 90;

@@ -4,7 +4,6 @@
 //! ones before it, and the log on disk is itself the store of old answers, inputs and tick events.
 
 mod bookmarks;
-mod consensus;
 mod control;
 mod disk;
 mod genesis;
@@ -23,14 +22,9 @@ use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
-pub use consensus::safety::roll_call::STOPPED_FOR_LOSS;
-pub use consensus::safety::tails::{TAIL_SLOTS, continuation};
-use consensus::{Consensus, Store, ToApply};
-use control::{Control, Holder, Shadow, TicketChecks};
+use control::{Control, Shadow, TicketChecks};
 pub use control::{LeftOut, MOST_JOINS_IN_A_TICK, Memos, QueueLimits, Residents, Secret};
-pub use disk::{
-    Disk, DisklessWorker, Done, DurableState, Eviction, HardState, Job, Room, Write, furthest_marks,
-};
+pub use disk::{DisklessWorker, Done, Job};
 pub use genesis::{Genesis, Legacy, Remains};
 use held_replies::HeldReplies;
 pub use mark_writes::MARK_SLOTS;
@@ -42,6 +36,7 @@ use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::lineage::ClusterId;
 use quayside_cluster::protocol::message::{HailReply, LogEnd};
 use quayside_cluster::{Address, Event, Layout, Message, Outbox, Part};
+use quayside_consensus::{Consensus, Disk, DurableState, Holder, Store, ToApply};
 use quayside_wire::{TicketChecker, Time};
 use quayside_world::{TICKS_PER_SECOND, Venue};
 pub use shard::{Answered, ShardRemains};
@@ -75,6 +70,24 @@ pub struct Settings {
     pub secret: Secret,
     /// For a control replica: the cluster from whose folders this whole cluster has been copied, if it has.
     pub copy_of: Option<ClusterId>,
+}
+
+impl Settings {
+    /// Opens the log on `disk`, and hands each entry that is known to be committed to `apply`.
+    fn load_consensus(
+        &self,
+        nonce: u64,
+        durable_state: DurableState,
+        disk: &mut impl Disk,
+        apply: impl FnMut(&Entry),
+    ) -> io::Result<Consensus> {
+        let &Settings { layout, group, replica, preferred_leader, longest_stride, .. } = self;
+        let settings =
+            quayside_consensus::Settings { layout, group, replica, preferred_leader, longest_stride };
+        let check = |entry: &Entry| Ok(check_entry(group, &entry.data)?);
+        let store = Store::load(&settings, durable_state, disk, check, apply)?;
+        Ok(Consensus::new(&settings, nonce, store))
+    }
 }
 
 /// A recovery needs every tick's events and footprint map since the kept checkpoint, so sim nodes and directors hold them
@@ -207,13 +220,12 @@ impl Replica {
             check_snapshot(settings.group, &snapshot.summary)?;
             machine.restore(snapshot);
         }
-        let store = Store::load(&settings, durable_state, disk, |entry| {
+        let mut log = settings.load_consensus(nonce, durable_state, disk, |entry| {
             machine.apply(entry, &mut Outbox::default())
         })?;
         if let Some(objection) = machine.objection() {
             return Err(io::Error::new(io::ErrorKind::Unsupported, objection));
         }
-        let mut log = Consensus::new(&settings, nonce, store);
         log.set_mark(None);
         log.space.note(Time::default(), disk.room());
         if had_log || machine.knows_of_world() {

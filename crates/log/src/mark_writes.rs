@@ -5,15 +5,12 @@
 //! file beside the log with a thread of its own. The log is written for a mark only if no slot will do.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use quayside_cluster::protocol::address::Group;
 use quayside_cluster::protocol::message::LogEnd;
+use quayside_consensus::OVERTAKE_AFTER;
 use quayside_wire::Time;
 
-/// From the start of one slot's write until the next may start beside it. So the marks of shards that commit together
-/// share a sync.
-pub const OVERTAKE_AFTER: Duration = Duration::from_millis(2);
 /// Enough for one to be free while syncs take 20 ms, however many marks come, or for much longer ones at the usual rate.
 pub const MARK_SLOTS: usize = 12;
 

@@ -10,10 +10,10 @@ use std::time::Duration;
 use quayside_cluster::protocol::address::Group;
 use quayside_cluster::protocol::message::{LogEnd, Marks};
 use quayside_cluster::{Address, Layout, Outbox};
+use quayside_consensus::{Consensus, Standing};
 use quayside_wire::Time;
 
 use super::Job;
-use super::consensus::{Consensus, Standing};
 use super::mark_writes::{MarkSet, MarkWrites, Target};
 
 const TELL_EVERY: Duration = Duration::from_millis(200);

@@ -7,12 +7,11 @@ use quayside_cluster::Worker;
 use quayside_cluster::protocol::address::Group;
 use quayside_cluster::protocol::entry::Entry;
 use quayside_cluster::protocol::message::LogEnd;
+use quayside_consensus::{Disk, DurableState, Room, TAIL_SLOTS, Write, continuation, furthest_marks};
 use quayside_world::{BodyId, InputNumber};
 
 use super::shard::Batch;
-use super::{
-    Disk, Done, DurableState, Job, MARK_SLOTS, Replica, Room, TAIL_SLOTS, Write, continuation, furthest_marks,
-};
+use super::{Done, Job, MARK_SLOTS, Replica};
 
 /// Holds exactly what has been synced. To crash a replica, drop it with its unfinished jobs; to wipe its
 /// disk, make a new one; to rewind it, put back an earlier clone.

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use quayside_cluster::protocol::message::{KeepMark, LogEnd, Receipt};
 use quayside_cluster::{Address, Layout, Outbox};
+use quayside_consensus::Consensus;
 use quayside_wire::Time;
 
 use super::Job;
-use crate::consensus::Consensus;
 
 const ASK_EVERY: Duration = Duration::from_millis(20);
 

@@ -62,15 +62,14 @@ use quayside_wire::Time;
 use quayside_world::{RULES_VERSION, TICKS_PER_SECOND, Tick};
 
 use super::bookmarks::Bookmarks;
-use super::consensus::Consensus;
-use super::disk::Recalled;
+use super::disk::{Recall, Recalled};
 use super::waiting::WaitingPulls;
 use super::{AT_ONCE, Job, Machine, Settings, encode, to_bytes};
 pub use pace::NEVER_AHEAD_BY;
 use pace::SealTimer;
 pub use queue::QueueLimits;
 use receipts::Receipts;
-pub use receipts::{Holder, Secret};
+pub use receipts::Secret;
 use registers::Registers;
 pub use session_manager::MOST_JOINS_IN_A_TICK;
 pub use shadow::Shadow;
@@ -80,6 +79,7 @@ pub use succession::{Beginning, LeftOut, Residents};
 pub use ticket_checks::TicketChecks;
 
 use quayside_cluster::timeouts::WAITING_EVERY;
+use quayside_consensus::{Consensus, Holder};
 
 /// Older tick events are read from disk, if anyone wants them.
 const TICKS_IN_MEMORY: usize = 30 * TICKS_PER_SECOND as usize;
@@ -404,7 +404,7 @@ impl Control {
             {
                 let begun = log.may_recall();
                 if begun {
-                    log.recall(cursor, Recalled::TickEvents(asker, from, control_update), out);
+                    Recall::begin(log, cursor, Recalled::TickEvents(asker, from, control_update), out);
                 }
                 put_off |= !begun;
                 return begun;

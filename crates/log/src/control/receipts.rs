@@ -7,17 +7,16 @@
 //! A copy of the world has the secret too. So a receipt also names the last start that was logged before its entry.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::time::Duration;
 
 use quayside_cluster::protocol::address::Group;
 use quayside_cluster::protocol::message::{ArchivedReceipts, AskReceipts, LogEnd, NoteFork, Receipt};
 use quayside_cluster::{Address, Layout, Outbox};
+use quayside_consensus::{Consensus, Holder};
 use quayside_wire::Time;
 use sha2::{Digest, Sha256};
 
 use super::{ControlState, Job};
-use crate::consensus::Consensus;
 use crate::to_bytes;
 
 const PASS_ON_EVERY: Duration = Duration::from_millis(100);
@@ -42,40 +41,6 @@ fn signed(state: &ControlState, receipt: Receipt) -> Option<Receipt> {
     let message = to_bytes(&(state.lineage().cluster, receipt.entry, receipt.starts, receipt.start));
     let hash = Sha256::new().chain_update(state.secret?).chain_update(message).finalize();
     Some(Receipt { tag: *hash.first_chunk().expect("it is longer"), ..receipt })
-}
-
-/// Where a receipt has been kept.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Holder {
-    Memory(Address),
-    Disk(Address),
-    /// As this archive sees it.
-    Store(Address),
-}
-
-/// As the reason for which the group has stopped.
-impl fmt::Display for Holder {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let (holder, unless) = match self {
-            Holder::Memory(part) => (
-                part.to_string(),
-                "that part comes from a copy of this world: stop it, and restart the control replicas",
-            ),
-            Holder::Disk(archive) => (
-                format!("the folder of {archive}"),
-                "that folder is of a copy of this world: give the archive its own, or an empty one",
-            ),
-            Holder::Store(archive) => (
-                format!("the store of {archive}"),
-                "this is a backup that is only being tried out, which needs a `store` of its own; or a trial has gone on in that \
-                 store, in which case `quayside status` says which branch to claim",
-            ),
-        };
-        write!(
-            f,
-            "{holder} knows of a committed entry that its log lacks, so most of its disks are old (unless {unless})"
-        )
-    }
 }
 
 /// The true receipts that a control replica has been shown, for entries that its log lacks. A follower may only be behind.

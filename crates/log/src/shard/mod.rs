@@ -35,10 +35,10 @@ use quayside_cluster::protocol::message::{
     Answers, Backlogged, Findings, Inquiry, LogEnd, NotLeader, Progress, Run, Submit, Submitted,
 };
 use quayside_cluster::{Address, Event, Layout, Message, Outbox};
+use quayside_consensus::Consensus;
 use quayside_wire::{Answer, Refusal, Schedule, TICK, Time};
 use quayside_world::{BodyId, InputNumber, RULES_VERSION, TICKS_PER_SECOND, Tick};
 
-use super::consensus::Consensus;
 use super::control::NEVER_AHEAD_BY;
 use super::{AT_ONCE, INPUTS_DECIDED_IN_A_WAKE, Job, Machine, encode};
 pub use batch::{Batch, OldInputs};

@@ -2,14 +2,14 @@
 
 use quayside_cluster::protocol::message::{Inputs, PullInputs, Whose};
 use quayside_cluster::{Address, Outbox};
+use quayside_consensus::Consensus;
 use quayside_wire::Time;
 
 use super::AT_ONCE;
 use super::batch::OldInputs;
 use super::state::ShardState;
 use crate::Job;
-use crate::consensus::Consensus;
-use crate::disk::Recalled;
+use crate::disk::{Recall, Recalled};
 use crate::waiting::WaitingPulls;
 
 /// Messages leave only when a wake ends. So one wake answers with about this many inputs at most, which takes a
@@ -101,7 +101,7 @@ impl PullQueue {
             });
         }
         if let Some(cursor) = recall_from.and_then(|from| state.bookmarks.open_at(from)) {
-            log.recall(cursor, Recalled::Inputs(recalled), out);
+            Recall::begin(log, cursor, Recalled::Inputs(recalled), out);
         }
         if more { now + AT_ONCE } else { Time::NEVER }
     }

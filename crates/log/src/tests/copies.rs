@@ -6,10 +6,11 @@ use quayside_cluster::Address;
 use quayside_cluster::protocol::address::{GateId, Group};
 use quayside_cluster::protocol::lineage::LineageMismatch;
 use quayside_cluster::protocol::message::{ArchivedReceipts, PullControl};
+use quayside_consensus::Disk;
 
 use super::rig::Rig;
 use super::{SHARD, ms, seconds};
-use crate::{Disk, MemoryDisk};
+use crate::MemoryDisk;
 
 /// The live world, and a copy of it that has been started, and has run for so long.
 fn parted(copy_runs: Duration) -> (Rig, Rig) {

@@ -2,10 +2,11 @@
 
 use quayside_cluster::protocol::address::Group;
 use quayside_cluster::{Address, Part};
+use quayside_consensus::Disk;
 
 use super::rig::{Fate, Rig};
 use super::{SHARD, for_each_seed, ms, seconds};
-use crate::{Disk, MemoryDisk};
+use crate::MemoryDisk;
 
 /// Strikes a group's leader at a moment that depends on the seed, and sees another take over.
 fn strike_leader(seed: u64, group: Group, strike: impl Fn(&mut Rig, Address)) -> (Rig, std::time::Duration) {

@@ -4,13 +4,13 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::Group;
+use quayside_consensus::Disk;
 use quayside_wire::{Answer, PlayerId, Refusal};
 use quayside_world::{BodyId, InputNumber, TICKS_PER_SECOND, Tick};
 
 use super::rig::Rig;
 use super::witness::Player;
 use super::{SHARD, ms, seconds};
-use crate::Disk;
 
 impl Rig {
     fn send_now(&mut self, body: BodyId, number: u32) {

@@ -5,12 +5,13 @@ use std::time::Duration;
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::{GateId, Group};
 use quayside_cluster::protocol::message::Submit;
+use quayside_consensus::Disk;
 use quayside_world::InputNumber;
 
 use super::old_disks::show;
 use super::rig::Rig;
 use super::{SHARD, ms, seconds};
-use crate::{Disk, MemoryDisk};
+use crate::MemoryDisk;
 
 #[test]
 fn a_control_group_that_fills_its_disks_while_the_store_is_away_goes_on_once_that_is_back() {

@@ -7,12 +7,13 @@ use quayside_cluster::protocol::ids::SessionKey;
 use quayside_cluster::protocol::lineage::{Lineage, StartId};
 use quayside_cluster::protocol::message::SessionEnd;
 use quayside_cluster::timeouts::SESSIONS_KEPT_TICKS;
+use quayside_consensus::Disk;
 use quayside_wire::{Answer, Area, Cue, CueDraft, SessionId, TicketKey};
 use quayside_world::{Body, BodyId, Digest, InputNumber, Place, TICKS_PER_SECOND, Tick};
 
 use super::*;
 use crate::control::{ControlEntry, ControlState};
-use crate::{Disk, Genesis, Legacy, Remains, Residents};
+use crate::{Genesis, Legacy, Remains, Residents};
 
 const OPENING: Tick = Tick(600);
 

@@ -9,6 +9,7 @@ use quayside_cluster::protocol::message::{
     ArchivedReceipts, DirectorHeartbeat, LogEnd, PullControl, RaftKind, Receipt,
 };
 use quayside_cluster::{Address, Message};
+use quayside_consensus::Disk;
 use quayside_wire::PlayerId;
 use quayside_world::Tick;
 
@@ -16,7 +17,7 @@ use super::old_disks::show;
 use super::rig::{Fate, Rig, group_of};
 use super::witness::Player;
 use super::{SHARD, for_each_seed, ms, seconds};
-use crate::{Disk, MemoryDisk};
+use crate::MemoryDisk;
 
 impl Rig {
     /// Restarts these with empty disks, and returns the disks that they had.

@@ -33,12 +33,12 @@ use std::time::Duration;
 
 use quayside_cluster::Layout;
 use quayside_cluster::protocol::address::{Group, ReplicaId, ShardId};
+use quayside_consensus::Consensus;
 use quayside_wire::PlayerId;
 use quayside_world::{Tick, Venue};
 use rig::Rig;
 use witness::Player;
 
-use super::consensus::Consensus;
 use super::{MOST_UNKEPT_TICKS, MemoryDisk, Replica, Settings};
 pub use witness::issuer;
 

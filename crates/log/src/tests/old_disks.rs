@@ -3,10 +3,11 @@
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::{Group, ReplicaId};
 use quayside_cluster::protocol::message::RaftKind;
+use quayside_consensus::Disk;
 
 use super::rig::{Fate, Rig, group_of};
 use super::{SHARD, ms, seconds};
-use crate::{Disk, MemoryDisk};
+use crate::MemoryDisk;
 
 /// With the shard's leader, and then its followers.
 pub fn show<const REPLICAS: usize>() -> (Rig, [Address; REPLICAS]) {

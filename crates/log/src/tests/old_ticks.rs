@@ -6,10 +6,11 @@ use quayside_cluster::protocol::address::{ArchiveId, Group};
 use quayside_cluster::protocol::entry::Entry;
 use quayside_cluster::protocol::message::{PullInputs, Whose};
 use quayside_cluster::{Address, Message, Outbox, Part, Worker};
+use quayside_consensus::{Disk, DurableState, Room, Write};
 
 use super::old_disks::show;
 use super::{SHARD, seconds};
-use crate::{Disk, Done, DurableState, Job, MemoryDisk, Replica, Room, Write};
+use crate::{Done, Job, MemoryDisk, Replica};
 
 struct CountingDisk(MemoryDisk, usize);
 

@@ -82,7 +82,7 @@ impl Node {
 
     fn work(&mut self, group: Group, job: Job) -> crate::Done {
         if let (
-            Job::Write(crate::Write { entries, .. }) | Job::SaveTail { entries, .. },
+            Job::Write(quayside_consensus::Write { entries, .. }) | Job::SaveTail { entries, .. },
             Group::Shard(_),
             false,
         ) = (&job, group, self.disk.full)

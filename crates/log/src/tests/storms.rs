@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayside_cluster::Address;
+use quayside_consensus::Disk;
 
 use super::rig::{Fate, Network, Rig, group_of};
 use super::{for_each_seed, ms, seconds};
-use crate::{Disk, MemoryDisk};
+use crate::MemoryDisk;
 
 /// Anything at all may happen, except that more than a minority of one group have old disks at once.
 fn storm(seed: u64, replicas: u8, calm_before: Duration) -> Rig {
@@ -112,7 +113,7 @@ fn a_group_of_three_gives_no_wrong_answer_as_its_replicas_are_evicted_and_return
             }
             let span = rig.rng.choice([0, 5, 30, 400, 400, 700, 700, 10_500]).unwrap();
             rig.run_for(ms(span));
-            assert!(!rig.complaints.values().any(|it| it.starts_with(crate::STOPPED_FOR_LOSS)));
+            assert!(!rig.complaints.values().any(|it| it.starts_with(quayside_consensus::STOPPED_FOR_LOSS)));
         }
         rig.assert_all_ends_well();
     });

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::Group;
+use quayside_consensus::STOPPED_FOR_LOSS;
 use quayside_host::Config;
 use quayside_host::config::{Sharing, StorePlace};
-use quayside_log::STOPPED_FOR_LOSS;
 use quayside_server::monitor::Status;
 use quayside_wire::{FINAL_WITHIN, NOT_BEFORE_LEEWAY, Time};
 use quayside_world::TICKS_PER_SECOND;

@@ -5,9 +5,10 @@ use std::fs;
 use std::path::Path;
 
 use quayside_cluster::protocol::address::Group;
+use quayside_consensus::Disk;
 use quayside_host::files::Files;
 use quayside_host::{Config, keys};
-use quayside_log::{Disk, Remains};
+use quayside_log::Remains;
 use quayside_operations::launcher::Signal;
 use quayside_store::archive::{History, Kind, Unpacked};
 use quayside_store::log::EngineDisk;

@@ -10,7 +10,8 @@ use quayside_cluster::protocol::entry::{Entry, LogEnd, LogSnapshot};
 use quayside_cluster::protocol::history::HISTORY_CHECKPOINT_EVERY;
 use quayside_cluster::protocol::lineage::{Lineage, StartId};
 use quayside_cluster::{Address, Layout};
-use quayside_log::{Answered, Disk as _, Genesis, Remains, ShardRemains};
+use quayside_consensus::Disk as _;
+use quayside_log::{Answered, Genesis, Remains, ShardRemains};
 use quayside_world::{Body, Tick};
 use rand::RngExt;
 

@@ -9,9 +9,10 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use quayside_cluster::protocol::address::{Group, ShardId};
 use quayside_cluster::protocol::entry::{Entry, LogEnd, LogSnapshot};
+use quayside_consensus::Disk;
 use quayside_formats::Format;
 use quayside_host::files::Files;
-use quayside_log::{Disk, Remains, ShardRemains, stored};
+use quayside_log::{Remains, ShardRemains, stored};
 
 use crate::log::EngineDisk;
 
@@ -161,7 +162,7 @@ impl Log {
 mod tests {
     use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-    use quayside_log::Write;
+    use quayside_consensus::Write;
 
     use super::*;
     use crate::tests::storage::CHILDREN;

@@ -13,12 +13,13 @@ use object_store::memory::InMemory;
 use quayside_cluster::protocol::address::{ArchiveId, Group, ReplicaId};
 use quayside_cluster::protocol::lineage::Lineage;
 use quayside_cluster::{Address, Layout};
+use quayside_consensus::{Disk, Write};
 use quayside_host::config::teams;
 use quayside_host::files::Files;
 use quayside_host::membership::Stamp;
 use quayside_host::misuse;
 use quayside_host::process::at_once;
-use quayside_log::{Answered, Disk, Genesis, Remains, Write};
+use quayside_log::{Answered, Genesis, Remains};
 use quayside_world::{Rules, Tick};
 
 use super::Generation;

@@ -12,13 +12,13 @@ use quayside_cluster::Worker;
 use quayside_cluster::protocol::address::Group;
 use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::message::LogEnd;
+use quayside_consensus::{
+    Disk, DurableState, Eviction, HardState, Room, Write, continuation, furthest_marks,
+};
 use quayside_formats::pin::Catalogue;
 use quayside_formats::{Format, Record};
 use quayside_host::files::Files;
-use quayside_log::{
-    Disk, Done, DurableState, Eviction, HardState, Job, Replica, Room, Unreadable, Write, continuation,
-    furthest_marks,
-};
+use quayside_log::{Done, Job, Replica, Unreadable};
 use raft::eraftpb;
 use raft_engine::{Command, Config, Engine, LogBatch, MessageExt, ReadableSize};
 use rustix::fs::{fstatvfs, statvfs};

@@ -10,9 +10,10 @@ use quayside_cluster::Worker;
 use quayside_cluster::protocol::address::Group;
 use quayside_cluster::protocol::entry::Entry;
 use quayside_cluster::protocol::message::LogEnd;
+use quayside_consensus::TAIL_SLOTS;
 use quayside_formats::{Format, Record};
 use quayside_host::files::{Access, File, Files};
-use quayside_log::{Done, Job, MARK_SLOTS, Replica, TAIL_SLOTS, Unreadable};
+use quayside_log::{Done, Job, MARK_SLOTS, Replica, Unreadable};
 use quayside_world::fnv1a;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -123,7 +124,7 @@ fn whole_record(bytes: &[u8]) -> Option<&[u8]> {
 mod tests {
     use std::fs;
 
-    use quayside_log::{Disk, HardState, Write};
+    use quayside_consensus::{Disk, HardState, Write};
 
     use super::*;
     use crate::log::EngineDisk;

@@ -4,7 +4,8 @@ use quayside_cluster::Layout;
 use quayside_cluster::protocol::address::{Group, ReplicaId};
 use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::message::LogEnd;
-use quayside_log::{Disk, DurableState, Eviction, HardState, MemoryDisk, Write};
+use quayside_consensus::{Disk, DurableState, Eviction, HardState, Write};
+use quayside_log::MemoryDisk;
 use quayside_world::Venue;
 
 use super::*;

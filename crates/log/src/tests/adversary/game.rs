@@ -9,13 +9,13 @@ use quayside_cluster::protocol::message::{
     AskOpened, Incarnation, LogEnd, PeerEnvelope, PeerMessage, RaftKind, TellOpened,
 };
 use quayside_cluster::{Address, Layout, Message, Outbox, Worker};
+use quayside_consensus::{Consensus, Disk, ToApply};
 use quayside_wire::Time;
 use quayside_world::{Tick, Venue};
 
-use crate::consensus::{Consensus, Store, ToApply};
 use crate::shard::Batch;
 use crate::tests::{SHARD, ms, witness};
-use crate::{Disk, Done, Job, MemoryDisk, Replica, Settings, encode};
+use crate::{Done, Job, MemoryDisk, Replica, Settings, encode};
 
 /// Whatever can take a step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,8 +96,7 @@ fn boot(
         copy_of: None,
         tickets: witness::issuer().checker(),
     };
-    let store = Store::load(&settings, disk.durable_state().unwrap(), disk, apply).unwrap();
-    Consensus::new(&settings, nonce, store)
+    settings.load_consensus(nonce, disk.durable_state().unwrap(), disk, apply).unwrap()
 }
 
 impl Game {

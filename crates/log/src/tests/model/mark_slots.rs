@@ -5,10 +5,10 @@
 use std::collections::BTreeMap;
 
 use quayside_cluster::protocol::address::Group;
+use quayside_cluster::protocol::message::LogEnd;
 use quayside_wire::Time;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use super::LogEnd;
 use crate::mark_writes::{MarkSet, MarkWrites, Target};
 
 const KEPT: &str = "a power cut at any moment leaves every mark that the keeper has called saved";

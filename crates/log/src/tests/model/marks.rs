@@ -1,12 +1,12 @@
 //! Model-checks rule 7: who keeps a mark, when one is raised, and when a reply may leave.
 //!
-//! The rest of the model shows that a group acts as one log, and that it stops for a mark which it lacks. So here the group is
+//! The model in `consensus` shows that a group acts as one log, and that it stops for a mark which it lacks. So here the group is
 //! one log, all of whose disks may go back together, and which then goes on without hearing anybody. One keeper is all that runs
 //! of another group, which is the weakest case, and one is in reserve. [`LogEnd::may_replace`] and [`Saved`] are the real code.
 
+use quayside_cluster::protocol::message::LogEnd;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use super::LogEnd;
 use crate::marks::Saved;
 
 const SHOWS: &str = "if an entry that was told of is lost, some keeper's disk has a mark that the log lacks";

@@ -8,8 +8,9 @@ use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::message::LogEnd;
+use quayside_consensus::{Disk, DurableState, HardState, Write};
 use quayside_host::files::Files;
-use quayside_log::{Disk, DurableState, HardState, MemoryDisk, Write};
+use quayside_log::MemoryDisk;
 use quayside_world::{Body, BodyId, Place, Tick, Venue};
 
 use crate::archive::{Checkpoints, FolderStore};

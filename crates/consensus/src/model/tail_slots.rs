@@ -8,7 +8,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::node::Log;
 use crate::HardState;
-use crate::consensus::safety::tails::{Tails, continuation};
+use crate::safety::tails::{Tails, continuation};
 
 const KEPT: &str = "a power cut leaves what memory held at the last promise, or at some time since";
 const OVERTAKES: &str = "a promise rests on a slot alone";

@@ -10,7 +10,7 @@ use quayside_cluster::protocol::address::ReplicaId;
 use quayside_cluster::protocol::message::Fitness;
 use quayside_wire::Time;
 
-use crate::consensus::Consensus;
+use crate::Consensus;
 
 /// In this replica's heartbeats, so that its own pauses do not count: a third of a second, and ten seconds.
 const REFUSING_FOR: u32 = 30;

@@ -11,8 +11,7 @@ use quayside_wire::Time;
 
 use super::Store;
 use super::tails::Tails;
-use crate::mark_writes::OVERTAKE_AFTER;
-use crate::{HardState, Job, Write};
+use crate::{HardState, Job, OVERTAKE_AFTER, Write};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A disk that is further behind lacks bandwidth, and a second copy would not help it.
@@ -118,7 +117,13 @@ impl WriteQueue {
     }
 
     /// Returns whether a write with this hard state has begun. One that is tried again keeps its own.
-    pub fn begin(&mut self, now: Time, hard_state: HardState, last: LogEnd, out: &mut Outbox<Job>) -> bool {
+    pub fn begin(
+        &mut self,
+        now: Time,
+        hard_state: HardState,
+        last: LogEnd,
+        out: &mut Outbox<impl From<Job>>,
+    ) -> bool {
         let (write, is_new) = match &mut self.state {
             WriteState::Refused { write, retry_at } if now >= *retry_at => (std::mem::take(write), false),
             WriteState::Idle => {
@@ -129,7 +134,7 @@ impl WriteQueue {
             _ => return false,
         };
         (self.state, self.leaves.0) = (WriteState::Writing { since: now }, write.hard_state);
-        out.begin(Job::Write(write));
+        out.begin(Job::Write(write).into());
         is_new
     }
 
@@ -146,7 +151,7 @@ impl WriteQueue {
         hard_state: HardState,
         last: LogEnd,
         store: &Store,
-        out: &mut Outbox<Job>,
+        out: &mut Outbox<impl From<Job>>,
     ) {
         let tail = || store.after(self.tails.last_logged());
         if now >= self.may_overtake_at(last)
@@ -156,7 +161,7 @@ impl WriteQueue {
         {
             let mut entries = Vec::from_iter(tail().cloned());
             entries.reverse();
-            out.begin(Job::SaveTail { slot, entries });
+            out.begin(Job::SaveTail { slot, entries }.into());
             self.tails.begin(slot, last, after.ready);
             self.last_begun = (now, last);
         }

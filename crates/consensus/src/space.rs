@@ -44,10 +44,10 @@ impl Space {
         (self.room, self.measure_at) = (room, room.is_nearly_full.then_some(now + MEASURE_EVERY));
     }
 
-    pub fn wake(&mut self, now: Time, out: &mut Outbox<Job>) {
+    pub fn wake(&mut self, now: Time, out: &mut Outbox<impl From<Job>>) {
         if self.measure_at.is_some_and(|due| now >= due) {
             self.measure_at = Some(Time::NEVER);
-            out.begin(Job::Measure);
+            out.begin(Job::Measure.into());
         }
     }
 

@@ -4,7 +4,7 @@ use quayside_cluster::protocol::address::ReplicaId;
 use quayside_cluster::protocol::message::{Course, Incarnation, LogEnd, RecoveryReport};
 
 use super::rules::Rules;
-use crate::consensus::safety::{Acknowledged, Phase};
+use crate::safety::{Acknowledged, Phase};
 use crate::{Eviction, HardState};
 
 pub const MOST_ENTRIES: usize = 4;

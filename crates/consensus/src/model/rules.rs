@@ -6,7 +6,7 @@ use std::hash::Hash;
 use quayside_cluster::protocol::address::ReplicaId;
 use quayside_cluster::protocol::message::{Course, Incarnation, LogEnd, RecoveryReport};
 
-use crate::consensus::safety::{Phase, Recovery};
+use crate::safety::{Phase, Recovery};
 use crate::{Eviction, HardState};
 
 pub trait Rules: Clone + Debug + Eq + Hash + Send + Sync + 'static {

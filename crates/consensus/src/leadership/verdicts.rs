@@ -9,7 +9,7 @@ use quayside_cluster::protocol::message::Excuse;
 use quayside_cluster::repair::Verdicts;
 use quayside_wire::Time;
 
-use crate::consensus::Consensus;
+use crate::Consensus;
 
 // All are in this replica's heartbeats, so that its own pauses do not count.
 /// A follower lags if it has not acknowledged an entry 50 ms after its leader has synced that. A tick that needed it would

@@ -5,8 +5,6 @@ use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::message::{RaftKind, RaftMessage};
 use raft::eraftpb::{self, ConfState, MessageType, Snapshot};
 
-use crate::to_bytes;
-
 /// In the order of [`RaftKind`].
 const KINDS: [(RaftKind, MessageType); 10] = [
     (RaftKind::Append, MessageType::MsgAppend),
@@ -39,7 +37,8 @@ pub fn entry_from_raft(entry: eraftpb::Entry) -> Entry {
 }
 
 pub fn snapshot_to_raft(snapshot: LogSnapshot, members: &ConfState) -> Snapshot {
-    let mut theirs = Snapshot { data: to_bytes(&snapshot).into(), ..Snapshot::default() };
+    let data = postcard::to_stdvec(&snapshot).expect("plain data always encodes");
+    let mut theirs = Snapshot { data: data.into(), ..Snapshot::default() };
     let metadata = theirs.mut_metadata();
     (metadata.index, metadata.term) = (snapshot.index, snapshot.term);
     metadata.set_conf_state(members.clone());

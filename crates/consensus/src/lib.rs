@@ -1,10 +1,14 @@
-//! One replica's part in its Raft group. [`safety`] is what keeps the log correct. [`leadership`] decides who leads
-//! and when that changes, which affects only speed. [`Consensus`] joins the two, for the group's state machine to
-//! use.
+//! One replica's part in its Raft group, without I/O. `safety` is what keeps the log correct. `leadership` decides who leads
+//! and when that changes, which affects only speed. [`Consensus`] joins the two, for the group's state machine to use.
+//! To this crate an entry is only bytes.
 
+mod disk;
+mod holder;
 mod leadership;
+#[cfg(test)]
+mod model;
 mod overlap;
-pub(super) mod safety;
+mod safety;
 mod space;
 
 use std::time::Duration;
@@ -16,17 +20,20 @@ use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::message::{
     AskOpened, LogEnd, NotLeader, PeerEnvelope, PeerMessage, RaftKind, TellOpened,
 };
+use quayside_cluster::timeouts::RAFT_HEARTBEAT_EVERY;
 use quayside_cluster::{Address, Event, Layout, Outbox};
 use quayside_wire::Time;
 use safety::{Phase, RaftNode, RaftRole, RollCall, roll_call};
-
-use super::bookmarks::Cursor;
-use super::control::Holder;
-use super::disk::{Recall, Recalled};
-use super::{Job, Settings, Write};
-use quayside_cluster::timeouts::RAFT_HEARTBEAT_EVERY;
-pub use safety::{Standing, Store};
 use space::Space;
+
+pub use self::disk::{
+    Disk, DurableState, Eviction, HardState, Job, OVERTAKE_AFTER, READ_BYTES, Room, Write, entries,
+    furthest_marks,
+};
+pub use self::holder::Holder;
+pub use self::safety::roll_call::STOPPED_FOR_LOSS;
+pub use self::safety::tails::{TAIL_SLOTS, continuation};
+pub use self::safety::{Standing, Store};
 
 /// The pause between two reads of old entries for a follower that is far behind. At a megabyte a read, the follower
 /// catches up at about 100 MB a second, and its leader still has time for the show.
@@ -39,6 +46,18 @@ const SHARDS_IN_TURN: u64 = 4;
 const HEARTBEATS_BEFORE_COMPLAINT: u64 = 100;
 /// Longer than a restart of a whole group takes. One that then stops for its old disks has written nothing.
 const HEARTBEATS_BEFORE_KEEPING_MARKS: u64 = 30;
+
+/// Which replica this is, and of what group.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    pub layout: Layout,
+    pub group: Group,
+    pub replica: ReplicaId,
+    /// The replica that leads when all are well. The same for the whole group.
+    pub preferred_leader: ReplicaId,
+    /// A candidate raises its term by no more than this.
+    pub longest_stride: u64,
+}
 
 /// Something committed that the state machine must apply. They come in the order in which to apply them.
 pub enum ToApply {
@@ -218,23 +237,23 @@ impl Consensus {
         !self.recalling
     }
 
-    /// Starts to answer pulls from the disk.
-    pub fn recall(&mut self, cursor: Cursor, what: Recalled, out: &mut Outbox<Job>) {
+    /// Notes that such a read has begun. Returns the last entry that it may take.
+    pub fn begin_recall(&mut self) -> u64 {
         self.recalling = true;
-        out.begin(Job::Recall(Recall { cursor, to: self.raft.applied(), what }.into()));
+        self.raft.applied()
     }
 
     pub fn recalled(&mut self) {
         self.recalling = false;
     }
 
-    pub fn written(&mut self, now: Time, out: &mut Outbox<Job>) {
+    pub fn written(&mut self, now: Time, out: &mut Outbox<impl From<Job>>) {
         self.lag.synced_in(self.raft.writing_for(now));
         self.raft.written(out);
         self.send_outgoing(now, out);
     }
 
-    pub fn tail_saved(&mut self, now: Time, slot: usize, is_synced: bool, out: &mut Outbox<Job>) {
+    pub fn tail_saved(&mut self, now: Time, slot: usize, is_synced: bool, out: &mut Outbox<impl From<Job>>) {
         self.raft.tail_saved(slot, is_synced);
         self.send_outgoing(now, out);
     }
@@ -253,7 +272,7 @@ impl Consensus {
         self.raft.is_disk_failing() || self.space.is_nearly_full()
     }
 
-    pub fn not_written(&mut self, now: Time, write: Write, out: &mut Outbox<Job>) {
+    pub fn not_written(&mut self, now: Time, write: Write, out: &mut Outbox<impl From<Job>>) {
         self.raft.not_written(now, write, out);
     }
 
@@ -283,7 +302,7 @@ impl Consensus {
         self.raft.set_first_boot(&self.roll_call);
     }
 
-    pub fn wake(&mut self, now: Time, out: &mut Outbox<Job>) {
+    pub fn wake(&mut self, now: Time, out: &mut Outbox<impl From<Job>>) {
         let was_heartbeat_due = self.run_timers(now, out);
         self.announce_election(now, out);
         if self.is_blank() {
@@ -310,7 +329,7 @@ impl Consensus {
     }
 
     /// Sends and writes whatever is ready, and returns what has newly been committed.
-    pub fn flush(&mut self, now: Time, out: &mut Outbox<Job>) -> Vec<ToApply> {
+    pub fn flush(&mut self, now: Time, out: &mut Outbox<impl From<Job>>) -> Vec<ToApply> {
         let to_apply = self.raft.flush(now, out);
         self.next_overtake = if self.may_overtake(now) { self.raft.may_overtake_at() } else { Time::NEVER };
         if now >= self.next_overtake {
@@ -322,13 +341,13 @@ impl Consensus {
             && let Some(from) = self.raft.take_fetch()
         {
             self.next_fetch = Time::NEVER;
-            out.begin(Job::Fetch { from });
+            out.begin(Job::Fetch { from }.into());
         }
         to_apply
     }
 
     /// A message is timestamped as it leaves, which may be a sync later than it was made.
-    fn send_outgoing(&mut self, now: Time, out: &mut Outbox<Job>) {
+    fn send_outgoing(&mut self, now: Time, out: &mut Outbox<impl From<Job>>) {
         for (to, mut envelope) in self.raft.take_outgoing() {
             self.spare_disk_of(now, to, &mut envelope.message);
             let peer = &mut self.election.peers[to.index()];
@@ -363,7 +382,7 @@ impl Consensus {
     }
 
     /// Tells the operator why nothing can be committed: after a second, and again whenever the reason changes.
-    fn complain(&mut self, now: Time, out: &mut Outbox<Job>) {
+    fn complain(&mut self, now: Time, out: &mut Outbox<impl From<Job>>) {
         if self.has_leader(now) && !self.is_behind_the_world {
             (self.stopped_heartbeats, self.complaint) = (0, None);
             return;

@@ -13,7 +13,7 @@ use super::node::{Body, COPY_TERM, Disk, Flaw, Log, Node, Role};
 use super::rules::Rules;
 use super::shared::Shared;
 use crate::Eviction;
-use crate::consensus::safety::{Courses, Phase, Standing};
+use crate::safety::{Courses, Phase, Standing};
 
 pub const SAVED: &str = "a committed entry is on a majority of the disks, counting the old";
 pub const UNCHANGED: &str = "no committed entry changes, and no later leader lacks one";

@@ -18,8 +18,8 @@ use super::eviction::Silence;
 use super::recent_elections::RecentElections;
 use super::transfer::LeaderTerm;
 use super::verdicts::Marked;
+use crate::Consensus;
 use crate::Job;
-use crate::consensus::Consensus;
 
 /// Each replica campaigns this much later than the one before it in the order.
 const STAGGER: Duration = Duration::from_millis(15);
@@ -187,7 +187,7 @@ impl Election {
 impl Consensus {
     /// Sends heartbeats and statuses, and campaigns if the election timer has run out. Returns whether a heartbeat
     /// was due.
-    pub(crate) fn run_timers(&mut self, now: Time, out: &mut Outbox<Job>) -> bool {
+    pub(crate) fn run_timers(&mut self, now: Time, out: &mut Outbox<impl From<Job>>) -> bool {
         self.end_hold_off(now);
         let heartbeat = self.lag.heartbeat(now);
         if let Some(late) = heartbeat {

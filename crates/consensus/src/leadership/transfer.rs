@@ -8,7 +8,7 @@ use quayside_wire::{TICK, Time};
 use quayside_world::Tick;
 
 use super::election::{PeerReplica, SLOW_LAG};
-use crate::consensus::Consensus;
+use crate::Consensus;
 
 /// The lead goes back to the group's preferred leader once that has been healthy for this long. That spreads the
 /// groups' leaders over machines.

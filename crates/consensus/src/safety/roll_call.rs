@@ -43,7 +43,7 @@ impl RollCall {
     }
 
     /// Asks again even those who have answered: an operator may have put their folders right.
-    pub fn ask(&mut self, now: Time, out: &mut Outbox<Job>) {
+    pub fn ask(&mut self, now: Time, out: &mut Outbox<impl From<Job>>) {
         if now >= self.next_ask {
             self.next_ask = now + ASK_EVERY;
             let others = self.replicas().chain(self.layout.archives()).filter(|&part| part != self.me);

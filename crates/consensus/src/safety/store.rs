@@ -10,7 +10,7 @@ use raft::eraftpb::{self, ConfState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use super::convert;
-use crate::{Disk, DurableState, HardState, Settings, check_entry, disk};
+use crate::{Disk, DurableState, HardState, Settings, disk};
 
 /// About two seconds of a shard's entries, so that a follower that stalls briefly needs no read from the disk.
 const CACHED_ENTRIES: usize = 256;
@@ -34,11 +34,12 @@ pub struct Store {
 }
 
 impl Store {
-    /// Reads the whole log, and hands each entry that is known to be committed to `apply`.
+    /// Reads the whole log. Every entry must pass `check`, and each that is known to be committed is handed to `apply`.
     pub fn load(
         settings: &Settings,
         durable_state: DurableState,
         disk: &mut impl Disk,
+        check: impl Fn(&Entry) -> io::Result<()>,
         mut apply: impl FnMut(&Entry),
     ) -> io::Result<Store> {
         let mut store = Store {
@@ -54,7 +55,7 @@ impl Store {
         store.reset(durable_state.snapshot.unwrap_or_default());
         for entry in disk::entries(disk, store.last + 1) {
             let entry = entry?;
-            check_entry(settings.group, &entry.data)?;
+            check(&entry)?;
             if entry.index <= store.hard_state.commit {
                 apply(&entry);
             }

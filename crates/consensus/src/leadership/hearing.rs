@@ -10,8 +10,8 @@ use quayside_cluster::protocol::message::{
 };
 use quayside_wire::Time;
 
-use crate::consensus::Consensus;
-use crate::consensus::safety::RaftRole;
+use crate::Consensus;
+use crate::safety::RaftRole;
 
 /// A follower whose one write has taken this long takes no more entries.
 const WRITE_HUNG_AFTER: Duration = Duration::from_secs(5);

@@ -7,8 +7,8 @@ use quayside_cluster::protocol::address::ReplicaId;
 use quayside_cluster::timeouts::{QUORUM_PATIENCE, RAFT_HEARTBEAT_EVERY};
 use quayside_wire::Time;
 
+use crate::Consensus;
 use crate::Job;
-use crate::consensus::Consensus;
 
 /// Nothing can be proposed during a transfer, so it is soon given up.
 const TRANSFER_PATIENCE: Duration = Duration::from_millis(40);
@@ -64,7 +64,7 @@ impl Consensus {
     }
 
     /// This turn has done a full share of work, and the next may too. If this one were silent, followers would wait for both.
-    pub(crate) fn end_long_turn(&mut self, now: Time) {
+    pub fn end_long_turn(&mut self, now: Time) {
         let is_untold = |other: ReplicaId| self.election.peers[other.index()].append_sent < now;
         if self.term_led().is_some()
             && self.election.heartbeat_sent < now
@@ -76,7 +76,7 @@ impl Consensus {
     }
 
     /// Tells those who would call a leader that this replica has just been elected, so that they need not find out by asking.
-    pub(crate) fn announce_election(&mut self, now: Time, out: &mut Outbox<Job>) {
+    pub(crate) fn announce_election(&mut self, now: Time, out: &mut Outbox<impl From<Job>>) {
         if self.term_led().is_some() && !std::mem::replace(&mut self.leader_term.is_announced, true) {
             self.callers.calling(now).into_iter().for_each(|caller| out.send(caller, self.not_leader()));
         }

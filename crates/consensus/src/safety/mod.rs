@@ -418,7 +418,7 @@ impl RaftNode {
     }
 
     /// Writes entries that wait behind a write of the log to a slot, if that can take its place.
-    pub fn overtake(&mut self, now: Time, out: &mut Outbox<Job>) {
+    pub fn overtake(&mut self, now: Time, out: &mut Outbox<impl From<Job>>) {
         if self.is_trusted() && self.node.raft.raft_log.unstable_entries().is_empty() {
             self.writes.overtake(now, self.hard_state(), self.last(), self.node.store(), out);
         }
@@ -443,7 +443,7 @@ impl RaftNode {
         HardState { term: raft.term, vote: raft.vote, commit, recovered, era: self.recovery.era(), eviction }
     }
 
-    pub fn written(&mut self, out: &mut Outbox<Job>) {
+    pub fn written(&mut self, out: &mut Outbox<impl From<Job>>) {
         let after @ AfterSync { recovers, .. } = self.writes.written();
         self.make_promises(after);
         self.synced_eviction = self.eviction;
@@ -454,12 +454,12 @@ impl RaftNode {
         }
     }
 
-    pub fn not_written(&mut self, now: Time, mut write: Write, out: &mut Outbox<Job>) {
+    pub fn not_written(&mut self, now: Time, mut write: Write, out: &mut Outbox<impl From<Job>>) {
         // Rule 10. The evicted replica waits for this, and must not wait for room here.
         if self.recovery.must_forget_eviction() {
             write.hard_state.eviction = None;
             self.synced_eviction = self.eviction.take().or(self.synced_eviction);
-            out.begin(Job::EndEviction);
+            out.begin(Job::EndEviction.into());
         }
         self.writes.not_written(now, write);
     }
@@ -496,7 +496,7 @@ impl RaftNode {
     }
 
     /// Writes whatever Raft has ready, frees the messages that may leave, and returns what is newly committed.
-    pub fn flush(&mut self, now: Time, out: &mut Outbox<Job>) -> Vec<ToApply> {
+    pub fn flush(&mut self, now: Time, out: &mut Outbox<impl From<Job>>) -> Vec<ToApply> {
         let mut to_apply = Vec::new();
         self.commit_among_followers();
         while self.node.has_ready() {

@@ -82,15 +82,20 @@ fn an_intent_holds_while_any_gate_hears_its_player_and_ends_once_within_two_seco
     assert!((ms(1500)..ms(2000)).contains(&after), "{after:?}");
 }
 
+/// How far a player walks on who was `last` heard then, if their shard's leader dies so long `after` that.
+fn ticks_walked_if_the_leader_dies(rig: &mut Rig, body: BodyId, last: Time, after: Duration) -> u64 {
+    rig.repeat_until(last + after, body, last);
+    rig.kill(rig.leader(SHARD).unwrap());
+    rig.repeat_until(last + seconds(4), body, last);
+    rig.lapses()[0].since(rig.witness.cluster_state().schedule.tick_at(last))
+}
+
 #[test]
 fn a_silent_players_intent_ends_within_two_seconds_if_its_shards_leader_dies_just_then() {
     for after in (1500..2100).step_by(100) {
         let (mut rig, body) = running_player();
         let last = rig.hear_for(seconds(1), ms(200), 0, body);
-        rig.repeat_until(last + ms(after), body, last);
-        rig.kill(rig.leader(SHARD).unwrap());
-        rig.repeat_until(last + seconds(4), body, last);
-        let walked = rig.lapses()[0].since(rig.witness.cluster_state().schedule.tick_at(last));
+        let walked = ticks_walked_if_the_leader_dies(&mut rig, body, last, ms(after));
         assert!((45..=60).contains(&walked), "it walked on for {walked} ticks");
     }
 }
@@ -101,10 +106,7 @@ fn a_silent_players_intent_ends_within_two_seconds_if_their_partner_is_dead_and_
         let (mut rig, body) = running_player();
         rig.hear_for(seconds(1), ms(200), 1, body);
         let last = rig.hear_for(seconds(1), ms(200), 0, body);
-        rig.repeat_until(last + ms(after), body, last);
-        rig.kill(rig.leader(SHARD).unwrap());
-        rig.repeat_until(last + seconds(4), body, last);
-        let walked = rig.lapses()[0].since(rig.witness.cluster_state().schedule.tick_at(last));
+        let walked = ticks_walked_if_the_leader_dies(&mut rig, body, last, ms(after));
         assert!((45..=60).contains(&walked), "it walked on for {walked} ticks");
     }
 }
@@ -270,10 +272,7 @@ fn a_silent_players_intent_ends_after_a_wait_though_its_shards_leader_dies_just_
         }
         control.iter().for_each(|&replica| rig.heal(replica));
         let last = rig.hear_for(ms(heard), ms(50), 0, body);
-        rig.repeat_until(last + ms(after), body, last);
-        rig.kill(rig.leader(SHARD).unwrap());
-        rig.repeat_until(last + seconds(4), body, last);
-        let walked = rig.lapses()[0].since(rig.witness.cluster_state().schedule.tick_at(last));
+        let walked = ticks_walked_if_the_leader_dies(&mut rig, body, last, ms(after));
         assert!((45..=60).contains(&walked), "{heard} ms, {after} ms: it walked on for {walked} ticks");
     }
 }

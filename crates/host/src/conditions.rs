@@ -35,11 +35,13 @@ pub(crate) fn slowed<T>(sync: impl FnOnce() -> T) -> T {
 /// Messages that are still on their way. The receiver holds them, so that they arrive even if the sender is then killed or paused.
 pub struct DelayLine<T>(VecDeque<(Instant, T)>);
 
-impl<T> DelayLine<T> {
-    pub fn new() -> DelayLine<T> {
+impl<T> Default for DelayLine<T> {
+    fn default() -> DelayLine<T> {
         DelayLine(VecDeque::new())
     }
+}
 
+impl<T> DelayLine<T> {
     /// Takes the distant ones out of `received`, and adds those that have waited for `delay`.
     pub fn pass(
         &mut self,
@@ -66,7 +68,7 @@ mod tests {
 
     #[test]
     fn only_distant_messages_wait_and_they_keep_their_order() {
-        let (mut line, start, ms) = (DelayLine::new(), Instant::now(), Duration::from_millis);
+        let (mut line, start, ms) = (DelayLine::default(), Instant::now(), Duration::from_millis);
         let mut pass = |at_ms, mut received: Vec<u8>| {
             line.pass(start + ms(at_ms), ms(2), &mut received, |&it| it >= 10);
             (received, line.next_wake().map(|at| at - start))

@@ -368,3 +368,8 @@ And do [hedged inputs](hedged-inputs.md) help on real hosts, where they also add
 - **Shards stay at 10,000.** Eight cost two fifths more, and a tick then waits for the slowest of twice as many leaders.
 - **Hedging did no harm that we could see.** Gates sent the log 4 to 15% more bytes.
 - **[Trunks that redial](trunks-that-redial.md) ended the relays' hold-up.** They did so 31 times in the three runs that had them, and the run without them had its 5 s again.
+
+## The twenty-first question
+
+100,000 last failed on machines that were too small for the log and too few for the sim nodes. Are its ticks on time on 100 machines of eight cores, with 60,000 fed? And with a connection for each player, which has never been played?
+The same set then plays the cluster that `init` lays out for 40,000, with every part killed at the peak. One computer holds none of these.

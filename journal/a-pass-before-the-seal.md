@@ -51,6 +51,17 @@ All 17 had lost their first packet, and their copy had gone to the dead gate, fr
 
 The guard could have left those out. But the player does wait, up to 130 ms for the next repeat. So a client now repeats to its own gate whatever it copies to a replaced partner. The same run then had 45 ms, against 114.
 
+**A partner that is dead, and not yet replaced.** The simulator's test of this later had 9 slow inputs, and allows 8. We logged every packet, and none of the nine had been copied to a replaced partner.
+A gate names another 1.2 s after the death, and its players hear that after 1.25 to 1.45 s, or later if a packet is lost. The test counts from 1.3 s, so it had always counted a few copies that no repeat followed.
+A client now also repeats what it copies to a partner that has left a ping unanswered. Pings are 1.5 s apart, so by arithmetic a little over half have noticed by then.
+
+| Inputs that took over 20 ms, in 56 shows | All | To a replaced partner | To one not yet replaced |
+|---|---|---|---|
+| Before | 46 of 557 | 3 of 424 | 43 of 133 |
+| After | 18 of 492, and at most 5 in a run of eight shows | | |
+
+The cost, which we did not measure, is a packet for each copy while a lost ping is made up for. Replacing a partner sooner would cost handshakes at every stall. The gate could tell its players that a partner is away, which it knows after 500 ms, but that takes a new message, and P7 waives this time.
+
 ## The whole crowd's worst frame
 
 Three of four full houses had a frame over 100 cm out, 2 to 3 s after 2,000 had joined at once. In the `whole_crowd` benchmark they add 200 bytes to deltas of 450, where the tightest players have room for 570, and no frame is over 51 cm.

@@ -155,6 +155,10 @@ impl Session {
         let (start, round_trip) = (out.len(), self.round_trip());
         if let Some(inputs) = self.inputs.as_mut().filter(|_| call.may_take_copies()) {
             inputs.write_copies(now, &self.viewing, seat, out);
+            // A dead partner is not replaced for over a second.
+            if out.len() > start && call.is_silent(now, round_trip) {
+                inputs.repeat_timely(now);
+            }
         }
         let asks = self.standby.ask(now, round_trip);
         if self.tells_partner_of_cues() {

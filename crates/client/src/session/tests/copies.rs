@@ -7,7 +7,7 @@ use quayside_wire::{
 };
 use quayside_world::{InputNumber, Intent, Tick};
 
-use super::stage::{BODY, Stage, ms};
+use super::stage::{BODY, Link, Stage, ms};
 use super::usual;
 use crate::session::Platform;
 use crate::session::clock::Estimate;
@@ -102,4 +102,18 @@ fn an_input_is_copied_at_once_and_marked_only_while_the_gate_asks_for_that_and_t
     assert_eq!(copy(|inputs| inputs.hedge(ms(100), ms(900))), usual);
     assert_eq!(copy(|inputs| inputs.resume(ms(100))), usual);
     assert_eq!(copy(|inputs| inputs.spare_the_log(ms(1_100))), usual);
+}
+
+/// The gate has named no other. A repeat that waited until the answer was overdue would be late.
+#[test]
+fn a_lost_input_is_in_time_though_its_copy_goes_to_a_partner_that_has_stopped_answering_pings() {
+    let mut stage = Stage::with_partner(0, Link { delay_ms: 100, ..Link::default() }, 1);
+    stage.kill_standby();
+    stage.play(ms(2_200), 0);
+    let (first, dials) = (stage.acted.len(), stage.dials());
+    stage.line_down_until = stage.now + ms(10);
+    stage.act();
+    stage.play(ms(700), 0);
+    assert_eq!((stage.acted.len(), stage.dials()), (first + 1, dials));
+    assert_eq!(stage.late_share(first), 0.0);
 }

@@ -118,3 +118,15 @@ The hunt went on to 20,040 fresh seeds. 16,570 were mixed ones on b4fa386e, and 
 | 2006124 | The lanes' | With 5% loss they catch up at 66 ticks a second, so 600 take 17 s | Open. The seed shows it on some builds only, as its course shifts. `a_long_stall_on_a_lossy_network_is_caught_up_with_in_two_seconds` is expected to fail: after a stall of 19 s, six shows of 12 players took 0.9 to 4.2 s to come within a second of the schedule, and at most 0.3 s with no loss. It allows the 2 s that a fault may take. A quarter of the stall, which was tried first, did not show it |
 | 2019495 | The simulator's | A fault strikes a part that the show does not have, probably since a change | Open |
 | 2014810 | The simulator's | In a calm show with rules, one input that came seven ticks into its window was refused as late | [Fixed](bugs/bug-a-drain-that-was-a-kill.md) |
+
+## A lot and all directors, long after a checkpoint
+
+Mixed seed 2012945 failed again on one deal, and passed on the next. Its cause this time was not the director's overload. Most archives' disks were full for 26 s, so the last checkpoint was of tick 60. Then all three nodes of one lot died, and the directors restarted.
+The lot's new lanes and the directors went through 700 ticks at 43 a second, so gates heard of no new final tick for 16 s after the healing. The ticks that had gathered meanwhile went at 135 a second, and the 20 s that P10 is given ran out.
+
+Those three faults alone show it on both seeds that we tried, and on a662728f too. Without the directors' death neither seed fails.
+
+By the code, and not by experiment: a restarted director announces the old ticks again one by one, and a lane asks ahead only for halos of ticks that it knows to be final. For any other it waits 12 ms for a push, which its neighbours made long ago,
+and then asks. With a round trip and a job, that fits the 23 ms that a tick took. A lane that is far behind the seals could ask at once. That was not tried.
+
+It is open. `everyone_plays_again_soon_though_a_lot_and_all_directors_die_long_after_the_last_checkpoint` is expected to fail.

@@ -21,6 +21,7 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 | On three cores the doors let in a little too many | | **None.** It takes real cores: `twice-the-load.toml` |
 | The doors close after a fault | `simulator` | `the_doors_stay_open_while_lanes_catch_up_after_a_fault` |
 | Catching up is slow on a lossy network | `simulator` | `a_long_stall_on_a_lossy_network_is_caught_up_with_in_two_seconds` |
+| Catching up can take over 20 s | `simulator` | `everyone_plays_again_soon_though_a_lot_and_all_directors_die_long_after_the_last_checkpoint` |
 | A sudden flood of inputs | `simulator` | `an_overload_of_twenty_times_what_a_shard_can_do_makes_no_tick_late` |
 | The schedule restarts after a long stall | `simulator` | `the_schedule_holds_while_no_tick_is_final_for_25_seconds`, `the_schedule_holds_while_the_venue_waits_for_a_checkpoint` |
 | Acknowledgements over 50 ms | | `far-side` in `audit/quick.txt`, for bad lines. **None** for a flood or a rush |

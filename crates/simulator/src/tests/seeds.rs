@@ -6,7 +6,7 @@ use std::time::Duration;
 use quayside_log::MOST_UNKEPT_TICKS;
 use rayon::prelude::*;
 
-use crate::{FEATURES, FIRST_HARSH_SEED, Feature, Harm, Script, Summary, play};
+use crate::{FEATURES, FIRST_HARSH_SEED, Fault, Feature, Harm, Script, Summary, Victim, play};
 
 /// Every seed that has ever failed. The faults that a seed draws change with the simulator, and what they hit
 /// changes with the system, so each bug that one of these found also has a test of its own beside its fix.
@@ -83,6 +83,21 @@ fn a_drain_that_outlasts_a_calm_show_loses_no_input() {
 #[test]
 fn the_doors_open_again_though_there_are_as_many_lots_as_nodes() {
     keep_their_promises([2011217, 2012567, 2012945].into_iter().map(Script::mixed));
+}
+
+/// An open bug, which the last of those seeds shows on some deals: see `journal/shows-that-mix-features.md`.
+#[test]
+#[should_panic(expected = "is not playing again")]
+fn everyone_plays_again_soon_though_a_lot_and_all_directors_die_long_after_the_last_checkpoint() {
+    let ms = Duration::from_millis;
+    let faults = vec![
+        Fault::plain(ms(3_000), Harm::Full, Victim::MostArchives, ms(27_000)),
+        Fault::plain(ms(29_000), Harm::Kill, Victim::WholeLot, ms(450)),
+        Fault::plain(ms(29_500), Harm::Kill, Victim::AllDirectors, ms(450)),
+    ];
+    for seed in 0..4 {
+        keep_their_promises([Script { faults: faults.clone(), seed, ..Script::mixed(2012945) }].into_iter());
+    }
 }
 
 #[test]

@@ -243,6 +243,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 
 - [Bugs](bugs/README.md): a page for each, and what the fixes cost.
 - [Rehearsals](runs/rehearsals.md): every report, the bad ones too.
+- [Earlier benchmarks](runs/earlier-benchmarks.md): scenarios on one computer, a connection, the page and the console, on earlier builds.
 - [Old worlds and old programs](runs/old-worlds-and-programs.md): what earlier releases stored and documented, tried on this one.
 - [A long night](runs/a-long-night.md): two hours, with 60 faults.
 - [A record of clients against the promises](runs/a-record-against-the-promises.md), and [what the fixes after it cost](runs/what-the-fixes-since-e5ef20a8-cost.md).

@@ -84,6 +84,31 @@ Each was 1% of a frontend or less in a profile, which is under what we could mea
 - A player's spare deltas are not looked through in every frame.
 - A batch of inputs asks for its memory ahead, and a shard's answers are settled together.
 
+## Whole builds, in turn
+
+`ten-thousand.toml` on an otherwise idle virtual machine of 32 cores, three pairs in turn. These compare whole builds, and so say nothing of any one change above.
+
+| `--nodes 48`; all six passed | e473556d | a662728f |
+|---|---|---|
+| Players for a server core | 1,124, 1,092, 1,145 | 1,079, 1,093, 1,092 |
+| Gates' cores | 6.08, 6.20, 5.96 | 5.99, 5.82, 5.89 |
+| Sim nodes' cores | 1.61, 1.68, 1.59 | 1.96, 2.03, 1.95 |
+| Bots' cores | 5.5 | 6.4 |
+| Acknowledgement p99, ms | 41 | 36 |
+
+**A core carried no more players than before.** Gates gained 3%, and sim nodes lost a fifth, which we did not trace. No extracts of these were kept.
+
+| `--nodes 16`, seeds 9101 to 9103 ([extracts](../benchmarks/runs/in-turn-b087e92b.json)) | a662728f | b087e92b |
+|---|---|---|
+| Verdict | void, pass, pass | pass, pass, pass |
+| Players for a server core | -, 1,121, 1,076 | 1,100, 1,112, 1,054 |
+| Gates' cores | -, 5.83, 6.15 | 5.92, 5.86, 6.09 |
+| Sim nodes' cores | -, 1.85, 1.83 | 1.90, 1.89, 2.08 |
+| Bots' cores | -, 6.29, 6.70 | 6.08, 6.09, 6.27 |
+| Acknowledgement p99, ms | 151, 36, 36 | 36, 36, 36 |
+
+The host was busy in the first run, which let in only 3,814 and had 125 late ticks. In the other two pairs the later build, which [hedges](hedged-inputs.md), carried 1 and 2% fewer. Runs of one build differ by 5%.
+
 ## What was not kept, or not built
 
 | | |

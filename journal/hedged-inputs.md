@@ -61,7 +61,25 @@ One copy in 200 is lost, so a long stall of a thread with 300 players would stil
 
 None passed. Five showed the 30 nearest in 98.5 to 99.0% of ticks, as a stalled thread sends none. Seed 34 with the asking on also had one late tick, 0.1 s after the stalls began, which we did not trace.
 The first stalls fall in the warm-up, so these runs do not show what a first stall costs. Six more runs, of seeds 32 and 33, were void as the computer was full. So few players come nowhere near the ceiling, which only a test in virtual time holds.
-It has not run on a fleet, nor in `bad-hosts.toml`.
+
+### In turn, on an idle machine
+
+The same scenario, with a662728f, which does not hedge, and b087e92b, which does, on an otherwise idle virtual machine of 32 cores ([extracts](../benchmarks/runs/in-turn-b087e92b.json)). The builds differ in more than hedging.
+
+| Seed | Build | Verdict | Acknowledgement: p99, p99.9 | Input shows, p99 | Missing, at worst | Worst band accepted, % | Gates' cores |
+|---|---|---|---|---|---|---|---|
+| 9101 | Before, on a busy host | Fail | 52, 161 | 93 | 211 | 99.986 | 0.93 |
+| 9101 | Hedging | **Pass** | 33, 36 | 66 | 97 | 100 | 0.69 |
+| 9102 | Before | Fail | 58, 157 | 109 | 203 | 99.998 | 0.68 |
+| 9102 | Hedging | Fail | 33, 36 | 100 | 103 | 100 | 0.72 |
+| 9103 | Before | Fail, with one late tick | 85, 149 | 114 | 202 | 99.984 | 0.78 |
+| 9103 | Hedging | Fail | 33, 37 | 48 | 160 | 99.968 | 0.69 |
+
+Stalls no longer show in acknowledgements, even at p99.9, and any cost is lost in the noise. **The guard on a missing input held in only one run of three.** We did not trace the 103 or the 160.
+The five that failed all showed the 30 nearest in just under 99% of ticks, which hedging does not touch.
+
+`bad-hosts.toml` had one pair. With hedging no tick was late and an input was missing for 81 ms at worst, but it failed on acknowledgements (64 ms at p99) and on the band from 250 ms (99.88%).
+The other run was void, as the host was busy then, so there is nothing to compare with. Time ran out before `noisy-neighbours.toml`.
 
 ## What the fleet's records say
 

@@ -15,7 +15,9 @@ TARGET = Path(os.environ.get("CARGO_TARGET_DIR", "target")).absolute()
 WEB = Path("web").absolute()
 TIMES = Times(Path(__file__).with_name("times.txt"))
 # The crates whose tests use no clock, socket or sync. Every other crate's tests are taken to run in real time.
-ONLY_COMPUTE = set("archive cluster consensus director formats gate history import log placement rules sim simulator wire world".split())
+ONLY_COMPUTE = set(
+    "archive cluster consensus director formats gate history import log placement rules sim simulator wire world".split()
+)
 # The most cores for a real-time job. A cluster that is short of them rightly shuts its doors, and a browser draws without a GPU.
 UNIT_CORES, CLUSTER_CORES, BROWSER_CORES = 2, 4, 8
 

@@ -65,7 +65,7 @@ fn each_id_is_a_player_of_its_own_whom_friends_follow_and_only_stewards_can_name
                 api(&up).call("GET", &format!("players?number={}", person.player.0), "").unwrap();
             assert_eq!((found[0].player.as_str(), found[0].body), (id, body.0));
             let said = command(&up, "operate", &["remove", id]);
-            let shown = if id.contains('\n') { format!("{id:?}") } else { id.to_owned() };
+            let shown = if id.contains('\n') { r"$'a\n\x1b[2J'" } else { id };
             assert!(said.contains(&format!("player {shown}")) && !said.contains("no body"), "{said}");
         }
         assert!(!numbers.contains(&PlayerId(7)) && command(&up, "operate", &["find", "ada"]).contains(ADA));

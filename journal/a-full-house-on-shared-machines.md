@@ -373,3 +373,7 @@ And do [hedged inputs](hedged-inputs.md) help on real hosts, where they also add
 
 100,000 last failed on machines that were too small for the log and too few for the sim nodes. Are its ticks on time on 100 machines of eight cores, with 60,000 fed? And with a connection for each player, which has never been played?
 The same set then plays the cluster that `init` lays out for 40,000, with every part killed at the peak. One computer holds none of these.
+
+## The twenty-second question
+
+This is the proof of the build as it stands. On one set, taken as it comes: does the peak pass three times running, and the whole show once? What is late when a machine of each kind is killed, or a zone is cut off? And do four performers' poses cost a guard?

@@ -374,6 +374,26 @@ And do [hedged inputs](hedged-inputs.md) help on real hosts, where they also add
 100,000 last failed on machines that were too small for the log and too few for the sim nodes. Are its ticks on time on 100 machines of eight cores, with 60,000 fed? And with a connection for each player, which has never been played?
 The same set then plays the cluster that `init` lays out for 40,000, with every part killed at the peak. One computer holds none of these.
 
+**No. Two ticks in five are late, and the doors shut.** 20683584, built as for a release. All three runs are void, as bots fell seconds behind. Every input was answered, only P4 was broken, and each replay matches.
+
+| | [60,000 fed](../benchmarks/runs/shared-machines/u1-hundred-thousand-fed-20683584.json) | [A connection each](../benchmarks/runs/shared-machines/u2-hundred-thousand-20683584.json) | [`init`'s layout for 40,000](../benchmarks/runs/shared-machines/u3-peak-power-cut-like-init-20683584.json) |
+|---|---|---|---|
+| Machines of the log, sim nodes and gates | 21, 31, 40 | 18, 20, 60 | 25, 15, 18 |
+| Machines that lost over a quarter of their time | 22 | 15 | 8 |
+| Let in | 91,289 | 78,796 | 38,075 |
+| Late ticks | 1,090 of 2,700 | 1,210 of 2,700 | 986 of 1,675 |
+| Median tick: sealed, stepped, announced, final | 338, 362, 374, 395 | 326, 357, 382, 406 | 317, 325, 331, 362 |
+| Players sent on | 54,571 | 70,676 | 54,197 |
+| Cores: gates, sim nodes, the log | 77, 22, 15 | 137, 22, 15 | 39, 8, 8 |
+
+- **More machines took 190 ms off the median tick,** if the other set and build count for little. Lanes no longer fall behind. What is left is spread over every stage, as each waits for the slowest of 10 leaders, 30 lots or 60 gates.
+- **Gates are what shuts the doors, we think.** Their machines were idle for only a fifth to two fifths of the time, so those who left a slow gate made another slow. A gate cost 1,800 µs for a player and second, against 1,200 at a full house. Each follows the whole crowd, and covers for late partners.
+- **From 39,600 players to 76,900, cores grew by the power 1.5,** and traffic between machines by 1.4. The aim was 1.1. That compares a late show with one on time, on other sets.
+- **`init`'s 18 gates could not be judged.** Each had 2,200 players and their bots on eight cores, which were four fifths full, and the doors shut at 13 s. The log and the sim nodes were on time.
+  After every part was killed the world went on, but ticks were late to the end. That was SIGKILL, and no real power cut.
+
+We did not play `festival.toml`, which could only have failed in the same way.
+
 ## The twenty-second question
 
 This is the proof of the build as it stands. On one set, taken as it comes: does the peak pass three times running, and the whole show once? What is late when a machine of each kind is killed, or a zone is cut off? And do four performers' poses cost a guard?

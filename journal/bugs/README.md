@@ -38,7 +38,7 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 | A long queue on a line loses final ticks | `transport` | `a_queue_of_three_seconds_that_builds_up_over_eight_costs_no_final_tick`, `a_queue_of_four_seconds_costs_no_final_tick`; for inputs, the client's `a_download_that_adds_six_seconds_costs_no_input` |
 | A path that narrows loses final ticks | `gate` | `a_path_that_narrows_to_500_bytes_loses_no_final_tick` |
 | Over 300 kbit in a second, on overloaded machines | | **None.** It has been seen only on many machines |
-| A budget of 100 kbit/s can be exceeded | `simulator` | `a_budget_of_100_kbit_holds_then_in_every_show_of_many` |
+| A budget of 100 kbit/s can be exceeded | `simulator` | `a_budget_of_100_kbit_holds_while_sound_gates_cannot_hear_each_other` |
 | Over four tabs displace each other | `gate` | `five_tabs_that_join_at_once_wait_side_by_side_as_four_do` |
 | A fan who withholds a spectator's ticket | `gate` | `a_fan_who_withholds_a_spectators_ticket_plays_no_longer_than_the_fans_lasts`. No gate alone can pass it: the venue sees only what it sees of a fan whose login service is down, who must stay in: the first case of the gate's `a_performers_seat_ends_with_the_last_performers_ticket_that_it_has_shown` |
 | A full house that all swerves is drawn too far out | | **None.** It takes a full house: `cargo bench -p quayside-gate --bench whole_crowd swerving` |

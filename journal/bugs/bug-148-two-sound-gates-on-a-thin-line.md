@@ -43,4 +43,4 @@ We did not trace which change did it, and a build a few commits earlier still ha
 **Since [a partner's name is not repeated to one who has it](../slack-under-the-ceiling.md#low-budgets-dealt-anew),** the budget holds in those 24 shows too, and that expected failure is a test. It may only be rarer.
 
 **It is only rarer.** Of 96 further shows, with the cut at the same moments, three passed the budget, by up to 4.2%, and another had one late cue.
-`a_budget_of_100_kbit_holds_then_in_every_show_of_many` is expected to fail. No test shows the late cue, as it would take hundreds of shows to be sure of one.
+So whether the first 24 show it is a toss of a coin at each deal, and their test is an expected failure again, which goes on through 240 more shows until one does. No test shows the late cue, as it would take hundreds of shows to be sure of one.

@@ -221,6 +221,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Checking a run](checking-a-run.md): holding 200 million inputs against a replay.
 - [Checking players who come back](checking-players-who-come-back.md): memos and rewards on real processes, under faults.
 - [A record of hedged inputs](a-record-of-hedged-inputs.md): an independent check of each promise on real processes, while gates stall and disks are lost.
+- [Fresh seeds and wide models](fresh-seeds-and-wide-models.md): a drained gate that left with a packet untold, and what new seeds and the largest bounds found.
 - [What a fault excuses](what-a-fault-excuses.md): a skew of 1 ms that excused a whole run, and weather.
 - [Feeding a crowd](feeding-a-crowd.md): a full house in the log and the lanes, with only some players connected.
 - [Bots that follow their gate](bots-that-follow.md): on a fleet, a bot moves to its gate's machine, and its other connections are relayed.

@@ -514,7 +514,8 @@ impl Frontend {
         // An input that is still unanswered is safe with its player, but may have come here first.
         let idle = self.connections.players.count() == 0
             && self.ingress.is_idle()
-            && self.sessions.pending.is_idle();
+            && self.sessions.pending.is_idle()
+            && !self.connections.players.owes_a_report();
         let (players, sent) = (self.connections.players.served() as u32, self.egress.sent());
         let lag = &self.sessions.partners.lag;
         Status {

@@ -43,6 +43,10 @@ impl Callers {
         }
     }
 
+    pub fn last_heard(&self) -> impl Iterator<Item = &LastHeard> {
+        self.claimants.values().chain(self.others.values())
+    }
+
     /// The next report: players, and how many milliseconds ago each was last heard.
     pub fn report(&mut self, now: Time, final_through: Time) -> Vec<(PlayerId, u32)> {
         [&mut self.claimants, &mut self.others].into_iter().for_each(|table| tidy(now, table));

@@ -27,6 +27,10 @@ impl LastHeard {
         self.reports_left == 0
     }
 
+    pub fn awaits_first_report(&self) -> bool {
+        self.reports_left == REPORTS
+    }
+
     pub fn has_been_repeated(&self) -> bool {
         self.reports_left < REPORTS - 1
     }

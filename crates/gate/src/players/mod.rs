@@ -164,6 +164,12 @@ impl Players {
         seated.chain(self.unseated.iter_mut().map(|(body, (player, heard))| (*body, *player, heard)))
     }
 
+    /// Whether a packet of someone who has no seat has yet to be in any report to the shards.
+    pub fn owes_a_report(&self) -> bool {
+        let unseated = self.unseated.values().map(|(_, heard)| heard);
+        unseated.chain(self.callers.last_heard()).any(LastHeard::awaits_first_report)
+    }
+
     /// The one that they have if they are in, and otherwise one that is free.
     pub fn key_for_spectator(&mut self, player: PlayerId) -> BodyId {
         let mut keys = std::iter::repeat_with(|| {

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use quayside_cluster::protocol::address::{GateId, Group, ReplicaId, ShardId};
 use quayside_cluster::protocol::message::{GateHeartbeat, NotLeader, SessionRequest};
-use quayside_cluster::{Address, Message};
+use quayside_cluster::{Address, Message, Part};
 use quayside_wire::{Down, NO_BODY, Numbering, PlayerId, Purpose, Seat, SessionId, Stub, Time, Up, VERSION};
 use quayside_world::{InputNumber, PlayerRole};
 
@@ -133,6 +133,22 @@ fn a_gate_asks_in_one_stream_for_all_its_threads_and_seldom_asks_followers() {
     let counts = [0, 1].map(|replica| said.requests(replica).filter(|it| !it.joins.is_empty()).count());
     assert!(counts[0] <= 101 && (5..=44).contains(&counts[1]), "{counts:?} requests in a second");
     assert_eq!(BTreeSet::from_iter(said.joiners(0)).len(), 80);
+}
+
+#[test]
+fn a_draining_gate_tells_the_shards_whom_it_has_turned_away_before_it_stops() {
+    let mut rig = small_venue();
+    rig.gate.drain();
+    rig.run(ms(1010));
+    assert!(rig.gate.is_drained());
+    let said = rig.said_during(|rig| {
+        rig.arrive(1000..1001, None);
+        assert!((0..=200).any(|_| {
+            rig.run(ms(1));
+            rig.gate.is_drained()
+        }));
+    });
+    assert_eq!(said.callers(), [PlayerId(1000)]);
 }
 
 #[test]

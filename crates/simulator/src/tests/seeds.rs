@@ -11,9 +11,9 @@ use crate::{FEATURES, FIRST_HARSH_SEED, Fault, Feature, Harm, Script, Summary, V
 /// Every seed that has ever failed. The faults that a seed draws change with the simulator, and what they hit
 /// changes with the system, so each bug that one of these found also has a test of its own beside its fix.
 const ONCE_FAILED: &[u64] = &[
-    121, 144, 259, 287, 387, 394, 557, 588, 605, 654, 658, 815, 837, 839, 1011, 1018, 1038, 1124, 1229, 1697,
-    1727, 2305, 17793, 20306, 31488, 46787, 48984, 49467, 54727, 57027, 79494, 84187, 92695, 97686, 1000984,
-    2001751,
+    121, 144, 259, 287, 387, 394, 450, 557, 588, 605, 654, 658, 815, 837, 839, 1011, 1018, 1038, 1124, 1229,
+    1697, 1727, 2305, 17793, 20306, 31488, 46787, 48984, 49467, 54727, 57027, 79494, 84187, 92695, 97686,
+    1000984, 2001751,
 ];
 const ONCE_FAILED_MIXED: &[u64] = &[2000092, 2000160, 2000404, 2001253, 2001718, 2003541, 3000000];
 

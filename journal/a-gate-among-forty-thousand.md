@@ -109,6 +109,9 @@ Each was 1% of a frontend or less in a profile, which is under what we could mea
 
 The host was busy in the first run, which let in only 3,814 and had 125 late ticks. In the other two pairs the later build, which [hedges](hedged-inputs.md), carried 1 and 2% fewer. Runs of one build differ by 5%.
 
+[Three more pairs](../benchmarks/runs/in-turn-70326fe3.json) with `--nodes 16` set e473556d against 70326fe3: 1,198, 1,126 and 1,122 players a core, against 1,176, 1,183 and a void run on a busy host.
+Gates took 5.76 to 6.12 cores against 5.5, and sim nodes 1.48 to 1.61 against 1.77. So what gates gained, sim nodes still mostly lose. In `rowdy-night.toml` neither difference shows.
+
 ## What was not kept, or not built
 
 | | |

@@ -80,6 +80,7 @@ The five that failed all showed the 30 nearest in just under 99% of ticks, which
 
 `bad-hosts.toml` had one pair. With hedging no tick was late and an input was missing for 81 ms at worst, but it failed on acknowledgements (64 ms at p99) and on the band from 250 ms (99.88%).
 The other run was void, as the host was busy then, so there is nothing to compare with. Time ran out before `noisy-neighbours.toml`.
+Later, 70326fe3 [played each once](../benchmarks/runs/in-turn-70326fe3.json). Inputs were missing for 79 and 95 ms at worst, and every band had over 99.9% accepted. Both still failed, with acknowledgements of 53 and 54 ms at p99, and the second on showing too.
 
 ## What the fleet's records say
 

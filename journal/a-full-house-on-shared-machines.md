@@ -404,7 +404,7 @@ This is the proof of the build as it stands. On one set, taken as it comes: does
   Nearly all their late ticks were sent to some player after 500 ms, by 4 to 100 ms.
 - **Two guards failed in all seven, and both are on the worst case:** the longest that an input is missing, and the oldest final tick at any player.
 - **[The whole show](../benchmarks/runs/shared-machines/v4-full-house-70326fe3.json) took 155 kbit/s,** which meets the aim of 170. It is void, as some bots were 1.3 s behind once.
-- **[Killing a machine of each kind](../benchmarks/runs/shared-machines/v5-peak-losses-70326fe3.json) left 15 late ticks,** no more than the plain runs had. The check counts any late tick that follows a fault, so it gives 6 to 9 s for P7.
+- **[Killing a machine of each kind](../benchmarks/runs/shared-machines/v5-peak-losses-70326fe3.json) left 15 late ticks,** where the plain runs had 7 to 80. The check counts any late tick that follows a fault, so it gives 6 to 9 s for P7.
 - **[A zone that was cut off](../benchmarks/runs/shared-machines/v6-peak-zone-70326fe3.json) was not ridden out.** Nearly every tick of the cut was late, overload was declared, and 3,529 final ticks were skipped over all players. Each gate that was left had half as many players again, and their bots, on seven cores.
   We take that for the cause, but did not trace it.
 - **[Four performers' poses](../benchmarks/runs/shared-machines/v7-peak-poses-70326fe3.json) cost 60 kbit/s,** and 83% of them were shown. It missed 11 guards, where the plain runs missed 3 to 15.

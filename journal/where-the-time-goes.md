@@ -59,5 +59,5 @@ One sim machine that lost 21% kept its lots, and ended a third of all provisiona
 
 - **Guards on the worst case, for a pass.** With nine tenths of the gates a tick is final at 333 ms. But one guard is on the worst of 44 million inputs, and another on the worst of 47 million final ticks sent. A host that takes a core for 100 ms can miss either.
   [Hedging](hedged-inputs.md) covers a gate's second stall, but not its first. Nothing covers a stall of a shard's leader that is shorter than its election, and seven slow answers in eight are shared by a whole shard. Nothing covers an owner's pass.
-  Each would need a twin that does the same work all the time, at about twice the cost. We have not tried machines with cores of their own.
+  We expect that each would need a twin that does the same work all the time. We have not tried machines with cores of their own.
 - **Packets, for the cost.** A player sends and gets about 107 a second, of which [only four could go](packets-by-kind.md) with nobody waiting longer. Half of a frontend's time is the kernel's, which alone is two thirds of the 625 µs that 1,600 players a core would allow.

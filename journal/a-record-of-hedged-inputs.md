@@ -47,3 +47,36 @@ The third row's checker has no such gap, and caught both kinds of forged state.
 - **Nine states had a lapsed intent,** each after the stalled recorder had sent nothing for 1.3 s or more. They could not be judged, which is why the third row was run.
 - **Four objections were the checker's mistakes.** It dated a leave by a final tick that was 20 s behind, did not note a cancelled join, and compared a replay's digest with the wrong tick's. It also made a segment young by damaging it, so `prune` rightly kept it.
   Three earlier shows were void, as it could not read frames that build on others, and a fourth as it did not know the broadcast's folders.
+
+## Repeated after the last fixes
+
+A second tester, who wrote neither the product nor the checker, ran it on 7f7e7f5e with a fresh seed for each show. **No loss and no wrong answer was found. One gate's exit is unexplained.**
+
+| Shows | Seeds | Faults seen to strike | Outcome |
+|---|---|---|---|
+| 6 with 200 bots | 773001 to 773003, 773006, 773008, 773009 | 626 stalls of a gate, 35 kills and stops, 10 drains, 13 pauses, 10 wipes, 16 rollbacks, 8 kills of everything and 12 cuts | Held, with one objection that is explained below. 2,061 sessions and 58,350 answered inputs. Of 50,391 accepted, the trail proves 40,594, and 12,222 of those were hedged |
+| 1 on machines with their own disks | 773005 | 58 stalls, and 10 kills, pauses, reboots, power cuts and lost machines | Held, over 4,450 inputs |
+| 1 of a house for 42 | 773004 | 18 kills, and holes before 6 prunes | Held, and the restore was whole |
+| 2 of players who hold a key | 773007, 773011 | 48 stalls, 7 kills, 1 pause and 4 cuts | Held, over 6,175 states of heard players and 613 of silent ones. Bodies stopped 1.4 to 1.7 s after the last packet |
+
+A cut counts if a part's tick stood still while clients got new ones. 63 other cuts, slowdowns, wrong clocks and faults of a disk were only ordered. Four earlier shows on a1a583a9 (772901 to 772904) also held, and are not counted.
+
+- **Void: 773010.** A gate exited just before or during a pause of 3 s, with nothing in its log or the kernel's, and the harness failed without noting its status. The shell that had started the run ended at about that time, but no cause is proved. No part died in four repeats of that seed's start, nor in 72 more pauses.
+- **773003 failed, by the checker's mistake.** A banned player's `StandBy` got `Close` for `Banned` with attempt 0, which it took as the ending of a session whose hello was just behind. The ban was in force, and the session's one ending was `TurnedAway`.
+  The checker now demands a ban for such a refusal, and the same record passes. Nobody else has reviewed that change. The protocol's page does not explain attempt 0.
+- **Three intents ended early, on 773002,** each within a sample of a takeover. A separate run showed why: a takeover stops an old intent in the oldest open tick, up to 300 ms before its welcome. Without one, repeated inputs kept the intent alive.
+- **Not judged:** deadlines and guards, as the computer was overloaded. The one player with no loss got 28 of 10,708 final ticks after 500 ms, and twice a distant one had no picture for over 2 s. What the first check left out is still unchecked.
+
+### The checker, reviewed
+
+| Change | Verdict |
+|---|---|
+| A partner's `ShownOut` before the welcome is no ending | **It excuses a real flaw, but no play during a ban.** The ban was in tick 2126, the unban in 2127, and the body began in 2158. By the code, a ban makes the partner ask the log, which after the unban knows no such session. The protocol then called that an ending; its page was changed, and the gate was not. The clients' core ends no session on a partner's word. The excuse now needs a ban, and was used once more |
+| A leave is dated by the schedule | Right, and about 12 ticks looser. The former rule also held, in all 86 cases far from a fault |
+| A cancelled join may be `ShownOut` | Right, but it did not ask that the cancelling came first. It now does |
+| The digest's tick, after a prune | Right. All 6 were compared |
+| A damaged segment keeps its date | Right, as `prune` goes by age and rot changes no date |
+| Each show has its own seed | Yes, now. Those of 771021 had shared one |
+
+It had two more flaws. Its deadlines included the player's own delay, which is now taken off for final ticks, though not for provisional age. And most shows with bots never compared a client's digest with the replay's; all six now did.
+It caught 19 of 20 forgeries, and again missed the silent player who walks on, which only the last row of shows judges.

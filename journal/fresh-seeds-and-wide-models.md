@@ -20,3 +20,17 @@ So the intent had to end, and did so 41 ms too soon.
 **The fix.** A gate is not drained while a packet of a caller, or of a player who has lost their seat, has been in no report. With that alone, on that commit, the show is the same up to 12.155 s, and passes.
 It lengthens a drain by up to one report, or by up to four if over 64 are calling, within the same limit of 5 s. A gate that reaches the limit stops as before.
 The test is `a_draining_gate_tells_the_shards_whom_it_has_turned_away_before_it_stops`, which fails without it.
+
+## What was run afterwards
+
+All of it on 7f7e7f5e, which has that fix. Nothing failed.
+
+| What | Result |
+|---|---|
+| The simulator's tests | All 243 passed, counting expected failures |
+| `hunt 7270000 7274200`, never run before | All 4,200 passed |
+| `hunt mixed 7280000 7281800`, never run before | All 1,800 passed |
+| The model checker's largest bounds, now that consensus is a crate | 29 of 30 passed. `wide_three_survive_any_one_restart_and_any_one_delayed_message` was stopped unfinished, with no breach found |
+| A switch's vote with five voters | Passed |
+
+We had meant to run 10,000 seeds, and ran out of time at 6,000. That cannot rule out a failure as rare as one in 2,000.

@@ -28,9 +28,9 @@ All of it on 7f7e7f5e, which has that fix. Nothing failed.
 | What | Result |
 |---|---|
 | The simulator's tests | All 243 passed, counting expected failures |
-| `hunt 7270000 7274200`, never run before | All 4,200 passed |
-| `hunt mixed 7280000 7281800`, never run before | All 1,800 passed |
-| The model checker's largest bounds, now that consensus is a crate | 29 of 30 passed. `wide_three_survive_any_one_restart_and_any_one_delayed_message` was stopped unfinished, with no breach found |
+| `hunt 7270000 7277000`, never run before | All 7,000 passed |
+| `hunt mixed 7280000 7283000`, never run before | All 3,000 passed |
+| The model checker's largest bounds, now that consensus is a crate | 29 of 30 passed. `wide_three_survive_any_one_restart_and_any_one_delayed_message` was stopped unfinished twice, the second time after 570 s beside other work, with no breach found |
 | A switch's vote with five voters | Passed |
 
-We had meant to run 10,000 seeds, and ran out of time at 6,000. That cannot rule out a failure as rare as one in 2,000.
+10,000 seeds cannot rule out a failure as rare as one in 3,000.

@@ -31,12 +31,15 @@ pub enum Format {
     Fifth = 5,
     /// Of release e473556d.
     Sixth = 6,
+    /// Of release af424dcd.
     Seventh = 7,
+    Eighth = 8,
 }
 
 impl Format {
-    pub const CURRENT: Format = Format::Seventh;
-    pub const ALL: [Format; 4] = [Format::Second, Format::Fifth, Format::Sixth, Format::Seventh];
+    pub const CURRENT: Format = Format::Eighth;
+    pub const ALL: [Format; 5] =
+        [Format::Second, Format::Fifth, Format::Sixth, Format::Seventh, Format::Eighth];
 
     pub fn numbered(number: u32) -> Option<Format> {
         Format::ALL.into_iter().find(|&format| format as u32 == number)
@@ -53,6 +56,7 @@ impl Format {
             Format::Fifth => include_str!("../shapes/5.txt"),
             Format::Sixth => include_str!("../shapes/6.txt"),
             Format::Seventh => include_str!("../shapes/7.txt"),
+            Format::Eighth => include_str!("../shapes/8.txt"),
         }
     }
 

@@ -138,23 +138,23 @@ fn a_generic_type_may_be_stored_with_several_arguments() {
 #[test]
 fn a_record_of_another_format_or_with_more_in_it_is_refused() {
     let record = Record::<(u64, Vec<u64>)>::named("log_files");
-    assert_eq!(record.write(&(1, vec![2])), [7, 1, 1, 2]);
+    assert_eq!(record.write(&(1, vec![2])), [8, 1, 1, 2]);
     assert_eq!(record.read_as(Format::Sixth, &[6, 1, 1, 2]).unwrap(), (1, vec![2]));
     assert_eq!(record.read_as(Format::Fifth, &[1, 1, 2]).unwrap(), (1, vec![2]));
-    assert!(matches!(record.read(&[8, 1, 1, 2]), Err(Error::OtherFormat(8, Format::Seventh))));
-    assert!(matches!(record.read(&[7, 1, 1, 2, 0]), Err(Error::TooLong)));
+    assert!(matches!(record.read(&[9, 1, 1, 2]), Err(Error::OtherFormat(9, Format::Eighth))));
+    assert!(matches!(record.read(&[8, 1, 1, 2, 0]), Err(Error::TooLong)));
 }
 
 #[test]
 fn the_bytes_of_a_released_format_never_change() {
-    let sums = [Format::Second, Format::Fifth, Format::Sixth].map(|format| {
+    let sums = [Format::Second, Format::Fifth, Format::Sixth, Format::Seventh].map(|format| {
         let shapes = &format.frozen().shapes;
         let bytes = Vec::from_iter(records(shapes).flat_map(|record| samples(shapes, record)).flatten());
         crc32fast::hash(&[format.shapes_text().as_bytes(), &bytes].concat())
     });
     assert_eq!(
         sums,
-        [3613483279, 536208109, 4177653146],
+        [3613483279, 536208109, 4177653146, 4215725924],
         "a released format's shapes describe data that exists; put them back"
     );
 }

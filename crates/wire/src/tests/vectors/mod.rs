@@ -49,7 +49,7 @@ fn the_published_vectors_are_what_the_codec_does() {
 fn the_packets_of_a_released_protocol_never_change() {
     let published: Value = serde_json::from_str(&std::fs::read_to_string(FILE).unwrap()).unwrap();
     let sum = crc32fast::hash(published.to_string().as_bytes());
-    let released = [(3, 2104408322)];
+    let released = [(3, 2104408322), (4, 789879893)];
     for (version, pinned) in released {
         assert!(
             crate::VERSION > version || sum == pinned,

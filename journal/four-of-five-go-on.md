@@ -1,5 +1,7 @@
 # Four of five go on
 
+**This is now off by default,** as it lost acknowledged inputs: see [No rule lets four go on](no-rule-lets-four-go-on.md).
+
 **Problem.** After a power cut every replica is suspect, and needed all the others as witnesses. So one machine that did not boot stopped the venue until an operator came, with five replicas as with three. So did a power cut in the middle of a move,
 and two reboots beside a death. etcd goes on in all of those, as it trusts every disk.
 

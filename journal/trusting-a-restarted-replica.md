@@ -212,7 +212,7 @@ After a switch, a replica's very first start needs no witnesses, as it has promi
 
 ### 13. Giving one up
 
-This applies to a group of five. When four have not heard the fifth, and one of them has not for 10 s, they *give it up*. For as long as that lasts it counts as an old disk, and the other three are witnesses enough for each of the four.
+This applies to a group of five, and only if the operator has said that disks never roll back. When four have not heard the fifth, and one of them has not for 10 s, they *give it up*. For as long as that lasts it counts as an old disk, and the other three are witnesses enough for each of the four.
 Rules 7 and 9 apply as to "all the others", and at most one of the four may be empty or foreign.
 
 The fifth may be running, and hold promises that the four have forgotten. So they first begin a new *era*, a number that every incarnation in a crash vector shares, and that outranks all incarnations of earlier eras.
@@ -222,7 +222,7 @@ The fifth may be running, and hold promises that the four have forgotten. So the
 - The fifth finds itself outranked as soon as it hears one of the four, and starts over at rule 3 with its own disk.
 
 No log line says that a replica has been given up, so take one that `status` has shown as unreachable for 10 s to be so.
-This rule's model checking is exhaustive only for runs in which no write is lost. Lost writes rest on the proof below, and on random runs.
+With lost writes, this rule's model checking is exhaustive only for two restarts. The rest is on the proof below, and on random runs.
 
 ### Why it is safe
 

@@ -57,6 +57,8 @@ pub struct Settings {
     pub preferred_leader: ReplicaId,
     /// A candidate raises its term by no more than this.
     pub longest_stride: u64,
+    /// The operator's word, by which four replicas of five may recover without the fifth (`docs/recovery.md`, rule 13).
+    pub disks_never_roll_back: bool,
 }
 
 /// Something committed that the state machine must apply. They come in the order in which to apply them.

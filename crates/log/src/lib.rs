@@ -66,6 +66,8 @@ pub struct Settings {
     pub inputs_in_a_wake: usize,
     /// A candidate raises its term by no more than this. See [`LONGEST_STRIDE`].
     pub longest_stride: u64,
+    /// The operator's word, by which four replicas of five may recover without the fifth (`docs/recovery.md`, rule 13).
+    pub disks_never_roll_back: bool,
     /// Random. A control replica logs it if its generation has none yet.
     pub secret: Secret,
     /// For a control replica: the cluster from whose folders this whole cluster has been copied, if it has.
@@ -81,9 +83,17 @@ impl Settings {
         disk: &mut impl Disk,
         apply: impl FnMut(&Entry),
     ) -> io::Result<Consensus> {
-        let &Settings { layout, group, replica, preferred_leader, longest_stride, .. } = self;
-        let settings =
-            quayside_consensus::Settings { layout, group, replica, preferred_leader, longest_stride };
+        let &Settings {
+            layout, group, replica, preferred_leader, longest_stride, disks_never_roll_back, ..
+        } = self;
+        let settings = quayside_consensus::Settings {
+            layout,
+            group,
+            replica,
+            preferred_leader,
+            longest_stride,
+            disks_never_roll_back,
+        };
         let check = |entry: &Entry| Ok(check_entry(group, &entry.data)?);
         let store = Store::load(&settings, durable_state, disk, check, apply)?;
         Ok(Consensus::new(&settings, nonce, store))

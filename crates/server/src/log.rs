@@ -34,6 +34,7 @@ pub fn run(mut shell: Shell, group: Group, replica: ReplicaId) -> anyhow::Result
         most_unkept_ticks: MOST_UNKEPT_TICKS,
         inputs_in_a_wake: INPUTS_DECIDED_IN_A_WAKE,
         longest_stride: LONGEST_STRIDE,
+        disks_never_roll_back: config.disks_never_roll_back,
         secret,
         copy_of: shell.copy_of(),
     };

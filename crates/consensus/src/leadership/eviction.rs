@@ -3,7 +3,7 @@
 //! An evicted replica needs both of the others to come back. One that has died needs them anyway. One that is only paused or
 //! cut off would not have, so mere silence is borne for much longer.
 //!
-//! And when four of five give the fifth up (rule 13). It then counts as a lost disk, so they always wait that long.
+//! And when four of five give the fifth up, if they may (rule 13). It then counts as a lost disk, so they always wait that long.
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::ReplicaId;

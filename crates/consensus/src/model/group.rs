@@ -67,7 +67,9 @@ pub struct Bounds {
     pub restarts: Vec<Restart>,
     /// So often, at any step, a trusted replica may evict one of these.
     pub evictions: (u8, &'static [u8]),
-    /// At any step, a replica of five may give up one of these, which counts as an old disk for as long as any has.
+    /// The replicas are told so, truly or not. One that any of them has given up then counts as an old disk.
+    pub disks_never_roll_back: bool,
+    /// At any step, a replica of five may find that one of these has been away for long, and gives it up if its rules allow.
     pub may_be_given_up: &'static [u8],
     /// Those who may, unless there are `gatherings`.
     pub may_give_up: &'static [u8],
@@ -190,6 +192,14 @@ impl<R: Rules> Group<R> {
         Disk { term: 1, vote: Some(replica), log, recovered: true, era: self.0.era, eviction: None, commit }
     }
 
+    fn start(&self, replica: u8, nonce: u64, disk: Disk, is_old: bool) -> Node<R> {
+        let mut node = Node::<R>::start(replica, self.0.replicas, nonce, disk, is_old);
+        if self.0.disks_never_roll_back {
+            node.rules.rule_out_rollbacks();
+        }
+        node
+    }
+
     fn opening_disk(&self, replica: u8) -> Disk {
         let first = self.first_disk(replica);
         let Some(&log) = self.0.logs.get(usize::from(replica)) else { return first };
@@ -273,7 +283,8 @@ impl<R: Rules> Group<R> {
     }
 
     fn may_give_up(&self, state: &State<R>, absent: u8) -> bool {
-        self.0.may_be_given_up.contains(&absent) && state.old_disks_with(absent) <= self.0.most_old_disks
+        self.0.may_be_given_up.contains(&absent)
+            && (!self.0.disks_never_roll_back || state.old_disks_with(absent) <= self.0.most_old_disks)
     }
 
     fn gather(&self, state: &mut State<R>, present: &[u8]) {
@@ -359,7 +370,7 @@ impl<R: Rules> Model for Group<R> {
 
     fn init_states(&self) -> Vec<State<R>> {
         let Bounds { replicas, holders, .. } = self.0;
-        let start = |me| Shared::new(Node::start(me, replicas, FIRST_NONCE, self.first_disk(0), false));
+        let start = |me| Shared::new(self.start(me, FIRST_NONCE, self.first_disk(0), false));
         let mut state = State {
             nodes: (0..replicas).map(start).collect(),
             tenures: [Tenure::Unaware; 5],
@@ -504,7 +515,7 @@ impl<R: Rules> Model for Group<R> {
                     let era = if self.0.flaw == Some(Flaw::ErasAreNotSynced) { 0 } else { disk.era };
                     let disk = Disk { eviction: assumed.or(disk.eviction), era, ..disk };
                     let is_old = node.is_old || fault != Fault::Crash;
-                    *node = Node::start(replica, self.0.replicas, nonce, disk, is_old);
+                    *node = self.start(replica, nonce, disk, is_old);
                     if fault == Fault::Rewind && self.0.flaw == Some(Flaw::AnyOpeningIsAFirstStart) {
                         node.be_the_first(None);
                     }

@@ -43,6 +43,7 @@ fn group_of(replicas: u8) -> Bounds {
         logs: &[],
         restarts: Vec::new(),
         evictions: (0, &[]),
+        disks_never_roll_back: false,
         may_be_given_up: &[],
         may_give_up: ANYONE,
         most_old_disks: usize::from(replicas / 2),

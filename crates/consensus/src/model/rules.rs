@@ -29,6 +29,7 @@ pub trait Rules: Clone + Debug + Eq + Hash + Send + Sync + 'static {
     /// All that is in memory is on the disk.
     fn synced(&mut self);
     fn be_the_first(&mut self) {}
+    fn rule_out_rollbacks(&mut self) {}
     fn set_mark(&mut self, _mark: LogEnd, _last: LogEnd) {}
     fn hear_course(&mut self, _: ReplicaId, _: &[Incarnation], _theirs: Course, _ours: Course) {}
     fn may_copy(&self, _: ReplicaId) -> bool {
@@ -107,6 +108,9 @@ impl Rules for Recovery {
     }
     fn given_up(&self) -> Option<ReplicaId> {
         self.given_up()
+    }
+    fn rule_out_rollbacks(&mut self) {
+        self.rule_out_rollbacks();
     }
     fn be_the_first(&mut self) {
         self.be_the_first();

@@ -86,11 +86,15 @@ impl RaftNode {
             ..raft::Config::new(raft_id(me))
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let mut recovery = Recovery::new(me, replicas, nonce, on_disk);
+        if settings.disks_never_roll_back {
+            recovery.rule_out_rollbacks();
+        }
         RaftNode {
             me,
             node: RawNode::new(&config, store, &logger).expect("the configuration is fixed"),
             writes: WriteQueue::default(),
-            recovery: Recovery::new(me, replicas, nonce, on_disk),
+            recovery,
             acknowledged: Acknowledged::new(replicas),
             transfer: StateTransfer::default(),
             longest_stride: settings.longest_stride,

@@ -41,6 +41,9 @@ pub struct Recovery {
     is_back: bool,
     /// The last era that this process has synced.
     saved_era: u32,
+    /// The operator has said so. Without that nobody is given up: four disks of which two have gone back look just like four
+    /// sound ones.
+    disks_never_roll_back: bool,
     /// The one of five that the other four have not heard for long.
     given_up: Option<ReplicaId>,
     /// No promise of an earlier process of this replica can be counted with any of the present era, unless it is known here.
@@ -81,6 +84,7 @@ impl Recovery {
             keeps_out,
             is_back: false,
             saved_era: 0,
+            disks_never_roll_back: false,
             given_up: None,
             is_past_closed: false,
         }
@@ -92,6 +96,11 @@ impl Recovery {
         self.vector[self.me.index()] =
             Incarnation { era: 0, count: 0, nonce: self.incarnation().nonce.max(1) };
         self.phase = Phase::CatchingUp { bar: LogEnd::default() };
+    }
+
+    /// Rule 13. Takes the operator's word that a disk may be emptied, but is never put back as it once was.
+    pub fn rule_out_rollbacks(&mut self) {
+        self.disks_never_roll_back = true;
     }
 
     pub fn vector(&self) -> &[Incarnation] {
@@ -132,7 +141,8 @@ impl Recovery {
     /// Rule 13. Takes in which one of five, if any, counts as a lost disk for now. Returns whether that has begun a new era.
     /// Nothing that any replica has promised may then be counted any more.
     pub fn give_up(&mut self, absent: Option<ReplicaId>) -> bool {
-        self.given_up = absent.filter(|&absent| self.vector.len() == 5 && absent != self.me);
+        let may_give_up = self.disks_never_roll_back && self.vector.len() == 5;
+        self.given_up = absent.filter(|&absent| may_give_up && absent != self.me);
         let begins = !self.is_past_closed && self.are_four_enough() && self.witnesses().is_none();
         if begins {
             let (era, nonce) = (self.era() + 1, self.incarnation().nonce);

@@ -75,6 +75,12 @@ pub struct Config {
     pub audience: Option<String>,
     /// For how long a replica must have been dead before a spare takes its place. Without it, a minute.
     pub repair_after_s: Option<NonZeroU16>,
+    // Gains a show that goes on by itself, 10 s after a power cut that one machine of five did not survive. Off, because two disks
+    // that are rolled back then lose acknowledged inputs. Turn it on where no machine or folder is ever put back from a
+    // snapshot or a backup. See journal/no-rule-lets-four-go-on.md.
+    /// The operator's word that a replica's disk may be lost or emptied, but is never put back as it once was.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub disks_never_roll_back: bool,
     // Gains any number of viewers, at no cost for each. Off, because it writes the show to where others may see it, and each
     // archive then steps the whole venue. Turn it on for a show that is to be watched. See journal/a-broadcast-of-files.md.
     /// Where the archives put the show as files, for those who are not inside.
@@ -197,6 +203,7 @@ impl Config {
             parts: BTreeMap::new(),
             home: None,
             repair_after_s: None,
+            disks_never_roll_back: false,
             spares: Vec::new(),
         }
     }

@@ -1,4 +1,5 @@
-//! Four replicas of five go on by themselves once the fifth has been away for long (`docs/recovery.md`, rule 13).
+//! Four replicas of five wait for the fifth. If they are told that disks never roll back, they go on by themselves once it has been
+//! away for long (`docs/recovery.md`, rule 13).
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::{Group, ReplicaId};
@@ -40,10 +41,34 @@ impl Rig {
     }
 }
 
+/// The marks go back with the logs, as both groups are on the same machines.
+#[test]
+fn four_machines_wait_for_the_fifth_and_lose_nothing_though_two_of_their_disks_have_gone_back() {
+    let (mut rig, _) = show::<5>();
+    let backups = rig.cut_the_power();
+    [1, 2].into_iter().for_each(|number| rig.roll_back(number, &backups));
+    rig.boot(&[1, 2, 3, 4]);
+    assert!(!rig.seals_within(seconds(14)));
+    assert!(rig.complaints[&machine(3)[0]].ends_with("start shard0-0"), "{:?}", rig.complaints);
+    rig.boot(&[0]);
+    assert!(rig.seals_within(seconds(2)), "{:?}", rig.complaints);
+    rig.assert_all_ends_well();
+}
+
+fn show_whose_disks_never_roll_back() -> Rig {
+    let mut rig = Rig::new(1, 1, 5, u32::MAX);
+    rig.disks_never_roll_back = true;
+    rig.switch_off(&[0, 1, 2, 3, 4]);
+    rig.boot(&[0, 1, 2, 3, 4]);
+    let mut rig = rig.with_players(8);
+    rig.witness.chatter = 0.3;
+    rig
+}
+
 #[test]
 fn four_machines_go_on_after_a_power_cut_though_the_disk_of_one_has_gone_back_or_is_empty_or_full() {
     for harm in ["none", "back", "empty", "full"] {
-        let (mut rig, _) = show::<5>();
+        let mut rig = show_whose_disks_never_roll_back();
         let backups = rig.cut_the_power();
         match harm {
             "back" => rig.roll_back(1, &backups),
@@ -59,7 +84,7 @@ fn four_machines_go_on_after_a_power_cut_though_the_disk_of_one_has_gone_back_or
 
 #[test]
 fn two_of_five_that_reboot_while_a_third_dies_go_on_as_soon_as_they_are_back() {
-    let (mut rig, _) = show::<5>();
+    let mut rig = show_whose_disks_never_roll_back();
     rig.switch_off(&[1, 2]);
     rig.run_for(seconds(1));
     rig.switch_off(&[0]);
@@ -71,7 +96,7 @@ fn two_of_five_that_reboot_while_a_third_dies_go_on_as_soon_as_they_are_back() {
 
 #[test]
 fn four_machines_go_on_after_each_of_several_power_cuts_whichever_is_left_off() {
-    let (mut rig, _) = show::<5>();
+    let mut rig = show_whose_disks_never_roll_back();
     rig.witness.chatter = 0.05;
     for on in [[1, 2, 3, 4], [0, 2, 3, 4], [0, 2, 3, 4]] {
         rig.switch_off(&[0, 1, 2, 3, 4]);
@@ -86,7 +111,7 @@ fn four_machines_go_on_after_each_of_several_power_cuts_whichever_is_left_off() 
 #[test]
 fn four_machines_wait_for_the_fifth_if_two_of_their_disks_are_empty_or_fall_short_of_a_mark() {
     for are_empty in [true, false] {
-        let (mut rig, _) = show::<5>();
+        let mut rig = show_whose_disks_never_roll_back();
         let backups = rig.cut_the_power();
         for (replica, backup) in
             backups.into_iter().filter(|it| [1, 2].map(|it| machine(it)[0]).contains(&it.0))
@@ -102,7 +127,7 @@ fn four_machines_wait_for_the_fifth_if_two_of_their_disks_are_empty_or_fall_shor
 
 #[test]
 fn a_replica_that_one_of_the_four_still_hears_is_not_given_up() {
-    let (mut rig, _) = show::<5>();
+    let mut rig = show_whose_disks_never_roll_back();
     rig.switch_off(&[0, 1, 2, 3, 4]);
     let [far, near] = [0, 1].map(|number| machine(number)[0]);
     rig.allow(move |from, to, _| ![from, to].contains(&far) || [from, to].contains(&near));

@@ -82,6 +82,7 @@ pub fn settings(group: Group, capacity: u32) -> Settings {
         most_unkept_ticks: MOST_UNKEPT_TICKS,
         inputs_in_a_wake: super::INPUTS_DECIDED_IN_A_WAKE,
         longest_stride: 1,
+        disks_never_roll_back: false,
         secret: [7; 16],
         copy_of: None,
     }

@@ -100,6 +100,8 @@ impl Node {
 pub struct Rig {
     pub layout: Layout,
     pub capacity: u32,
+    /// What replicas are told at their next start.
+    pub disks_never_roll_back: bool,
     pub network: Network,
     pub rng: Rng,
     pub now: Time,
@@ -135,6 +137,7 @@ impl Rig {
         let mut rig = Rig {
             layout,
             capacity,
+            disks_never_roll_back: false,
             network: Network::FAIR,
             rng: Rng::with_seed(seed),
             now,
@@ -220,6 +223,7 @@ impl Rig {
             most_unkept_ticks,
             inputs_in_a_wake: crate::INPUTS_DECIDED_IN_A_WAKE,
             longest_stride: self.longest_stride,
+            disks_never_roll_back: self.disks_never_roll_back,
             secret: [7; 16],
             copy_of: None,
         };

@@ -273,7 +273,7 @@ impl Diagnosis<'_> {
             |part: &Address| self.parts.get(part).is_some_and(|it| !it.is_some_and(|it| it.healthy));
         let absent = Vec::from_iter(self.config.layout.replicas_of(group).filter(is_absent));
         let (machine, file) = (self.config.parts[absent.first()?].machine.0, self.config.path.display());
-        Some(if absent.len() == 1 && self.config.layout.replicas == 5 {
+        Some(if absent.len() == 1 && self.config.layout.replicas == 5 && self.config.disks_never_roll_back {
             format!(
                 ". They go on without machine {machine} after 10 s, unless more than one of their disks is seen to be old"
             )

@@ -162,6 +162,7 @@ impl Opening<'_> {
                     most_unkept_ticks: log::MOST_UNKEPT_TICKS,
                     inputs_in_a_wake: log::INPUTS_DECIDED_IN_A_WAKE,
                     longest_stride: log::LONGEST_STRIDE,
+                    disks_never_roll_back: false,
                     secret: [7; 16],
                     copy_of: None,
                 };

@@ -25,6 +25,7 @@ fn contents(disk: &mut impl Disk) -> (DurableState, Vec<Entry>) {
 fn settings(shards: u8) -> Settings {
     Settings {
         longest_stride: quayside_log::LONGEST_STRIDE,
+        disks_never_roll_back: false,
         secret: [7; 16],
         copy_of: None,
         most_unkept_ticks: quayside_log::MOST_UNKEPT_TICKS,

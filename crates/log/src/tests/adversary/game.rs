@@ -91,6 +91,8 @@ fn boot(
         capacity: 0,
         most_unkept_ticks: 0,
         inputs_in_a_wake: 0,
+        // The game says who is given up, if anyone, and counts that one among the old disks.
+        disks_never_roll_back: true,
         longest_stride: 1,
         secret: [7; 16],
         copy_of: None,

@@ -291,7 +291,10 @@ impl Client {
     /// Sends everyone else 1 to 256 bytes, as a performer: a pose, say. They come as [`Update::Sample`], unless they are lost
     /// or late. One goes in each tick at most, and a newer takes the place of one that has yet to.
     pub fn stream(&self, bytes: &[u8]) -> Result<(), CannotStream> {
-        self.change(|shared| shared.session.stream(shared.origin.elapsed(), bytes))
+        self.change(|shared| match shared.ending {
+            None => shared.session.stream(shared.origin.elapsed(), bytes),
+            Some(_) => Err(CannotStream::NotAllowed),
+        })
     }
 
     /// Whose a body is: their number, role, name and look. That never changes, so keep the answer.

@@ -229,12 +229,21 @@ impl Session {
                 Some(Down::Ready) => self.standby.on_standing_by(now),
                 Some(Down::Welcome(welcome)) => {
                     self.standby.on_ready(now);
+                    // It does not say which hello it answers.
+                    if self.viewing.is_newer_than(0) {
+                        self.standby.ask_at_once(now);
+                    }
                     if self.is_joining() && welcome.attempt == self.attempt {
                         self.expect_finals_of(&welcome);
                         self.watch.on_held(now);
                     }
                 }
-                Some(Down::Pong(_)) => self.standby.on_ready(now),
+                Some(Down::Pong(pong)) => {
+                    self.standby.on_ready(now);
+                    if self.viewing.is_newer_than(pong.echo) {
+                        self.standby.ask_at_once(now);
+                    }
+                }
                 Some(Down::Close(close)) => {
                     self.standby.on_refused();
                     self.standby.wants_new_ticket |= close.reason == Reason::BadTicket;
@@ -313,6 +322,9 @@ impl Session {
         let Some(old) = self.old_seat.as_mut().filter(|_| due <= now) else { return false };
         if old.tell(now) {
             roles.encode(seat, out);
+            if old.duty == Duty::Covers {
+                self.viewing.write_for_cover(self.attempt, seat, out);
+            }
         }
         match (old.duty, &mut self.inputs) {
             (Duty::Hushed, Some(inputs)) if inputs.due() <= now => {

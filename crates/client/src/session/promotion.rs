@@ -36,6 +36,10 @@ impl Session {
         self.promotion.can_renew = true;
     }
 
+    pub(super) fn expects_renewals(&self) -> bool {
+        self.promotion.can_renew
+    }
+
     /// Whether a new ticket is needed at once, as the player's change of gate waits for it.
     pub fn take_need_for_new_ticket(&mut self) -> bool {
         std::mem::take(&mut self.promotion.needs_ticket)

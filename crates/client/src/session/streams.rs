@@ -6,7 +6,7 @@ use quayside_wire::{CannotStream, Frame, MAX_PERFORMERS, Sample, Seat, Ticket, U
 use quayside_world::{Body, BodyId, PlayerRole, Tick};
 use serde::{Deserialize, Serialize};
 
-use super::{Event, NEVER, Session};
+use super::{Event, NEVER, Session, Wish};
 
 /// A sample that has had no gate to go to for this long is dropped.
 const LATE_AFTER: Duration = Duration::from_millis(200);
@@ -27,7 +27,10 @@ impl Session {
     /// One goes in each tick at most, and a newer takes the place of one that has yet to.
     pub fn stream(&mut self, now: Duration, bytes: &[u8]) -> Result<(), CannotStream> {
         CannotStream::check_size(bytes)?;
-        let is_allowed = self.is_playing() && self.is_performer && self.has_a_performers_ticket();
+        // One who waits for a new ticket keeps their body, and has no gate meanwhile, as when they change gate.
+        let is_renewing = matches!(self.wish, Wish::StayOut) && self.expects_renewals();
+        let is_allowed =
+            (self.is_playing() || is_renewing) && self.is_performer && self.has_a_performers_ticket();
         let known = (self.body().filter(|_| is_allowed), self.schedule(), self.venue_time(now));
         let (Some(body), Some(schedule), Some(time)) = known else { return Err(CannotStream::NotAllowed) };
         let (streams, present) = (self.streams.get_or_insert_default(), schedule.tick_at(time));

@@ -66,6 +66,9 @@ pub struct Viewing {
     asks_partner_until: Duration,
     /// The partner's first frame since the player's gate was last heard.
     covered_since: Duration,
+    /// None while the budget has always been full, which a partner takes for granted. Otherwise when a partner was first
+    /// told of the latest, or `NEVER` until one has been.
+    partner_told: Option<Duration>,
 }
 
 impl Default for Viewing {
@@ -83,6 +86,7 @@ impl Default for Viewing {
             has_asked: false,
             asks_partner_until: Duration::ZERO,
             covered_since: Duration::ZERO,
+            partner_told: None,
         }
     }
 }
@@ -91,8 +95,17 @@ impl Viewing {
     /// Of a `Watch`.
     pub const MOST_BYTES: usize = 84;
 
-    pub fn set_budget(&mut self, kbit: u16) {
+    /// Returns whether it is news.
+    pub fn set_budget(&mut self, kbit: u16) -> bool {
+        let is_news = kbit != self.budget_kbit;
         (self.budget_kbit, self.has_asked, self.tellings) = (kbit, true, TELLINGS);
+        self.partner_told = if is_news { Some(NEVER) } else { self.partner_told };
+        is_news
+    }
+
+    /// Whether a partner that has answered the ping with this `echo` may still have an earlier budget.
+    pub fn is_newer_than(&self, echo: u64) -> bool {
+        self.partner_told.is_some_and(|told| told.as_micros() > echo.into())
     }
 
     pub fn has_lower_budget(&self) -> bool {
@@ -186,14 +199,22 @@ impl Viewing {
         self.crowd.iter_mut().for_each(|crowd| crowd.receive(packet));
     }
 
-    /// A partner needs only the budget, unless it is to stand in.
-    pub fn write_for_partner(&self, now: Duration, attempt: u32, seat: Seat, out: &mut Vec<u8>) {
+    /// A partner needs only the budget, unless it is to stand in. One that has ever been lower goes with every ping.
+    pub fn write_for_partner(&mut self, now: Duration, attempt: u32, seat: Seat, out: &mut Vec<u8>) {
+        self.partner_told = self.partner_told.map(|told| told.min(now));
         if let Some(crowd) = self.crowd.as_ref().filter(|_| now < self.asks_partner_until) {
             let (budget_kbit, camera, holdings) = (self.budget_kbit, self.camera, Some(crowd.holdings()));
             let (wants_crowd, receipt) = (true, None);
             Up::Watch(Watch { attempt, budget_kbit, wants_crowd, camera, receipt, holdings })
                 .encode(seat, out);
-        } else if self.has_lower_budget() {
+        } else {
+            self.write_for_cover(attempt, seat, out);
+        }
+    }
+
+    /// For any gate that may cover. It keeps the last budget that it was told, so a return to the full one is told too.
+    pub fn write_for_cover(&self, attempt: u32, seat: Seat, out: &mut Vec<u8>) {
+        if self.partner_told.is_some() {
             self.write_bare(attempt, seat, out);
         }
     }

@@ -447,6 +447,39 @@ fn a_player_whose_partner_wants_a_new_ticket_plays_on_through_it_and_shows_that_
     assert_eq!((stage.session.is_seated(), stage.gates_used, stage.late_share(0)), (true, gates, 0.0));
 }
 
+#[test]
+fn both_gates_soon_have_each_new_budget_though_the_first_word_of_it_is_lost() {
+    // At every point between two pings, and so with and without an earlier pong on its way.
+    for step in 0..40 {
+        let mut stage = Stage::with_partner(step, Link { delay_ms: 30, ..Link::default() }, 1);
+        for kbit in [0, 300, 150, 300] {
+            stage.play(ms(40 * step), 0);
+            stage.session.set_budget(stage.now, kbit);
+            stage.line_down_until = stage.now + ms(5);
+            stage.play(ms(600), 0);
+            assert_eq!(stage.budgets(), [Some(kbit); 2], "step {step}");
+        }
+    }
+}
+
+#[test]
+fn a_performer_who_waits_for_a_new_ticket_may_go_on_streaming() {
+    for (reason, renews, may_stream) in
+        [(Reason::BadTicket, true, true), (Reason::BadTicket, false, false), (Reason::Removed, true, false)]
+    {
+        let mut stage = Stage::arriving(1, Link::default());
+        stage.renew_as(quayside_world::PlayerRole::Performer);
+        while stage.session.body().is_none() {
+            stage.play(ms(1), 0);
+        }
+        if renews {
+            stage.session.expect_renewals();
+        }
+        assert!(stage.close(reason));
+        assert_eq!(stage.session.stream(stage.now, &[1]).is_ok(), may_stream, "{reason:?}");
+    }
+}
+
 /// P4. The login service has yet to answer after four seconds.
 #[test]
 #[should_panic(expected = "final ticks stopped while the ticket was renewed")]

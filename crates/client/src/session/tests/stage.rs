@@ -61,6 +61,8 @@ struct Call {
     attempt: u32,
     named: u32,
     missed: Missed,
+    /// The last that it was told.
+    budget_kbit: Option<u16>,
 }
 
 #[derive(Clone, Copy)]
@@ -286,6 +288,11 @@ impl Stage {
         self.calls.len()
     }
 
+    /// Of the player's gate and their partner.
+    pub fn budgets(&self) -> [Option<u16>; 2] {
+        [0, 1].map(|role| self.calls[self.roles[role]?].budget_kbit)
+    }
+
     pub fn has_standby(&self) -> bool {
         self.roles[1].is_some()
     }
@@ -397,6 +404,10 @@ impl Stage {
                 }
                 (Up::StandBy { .. }, _) if self.calls[call].seated => {
                     self.shown_on_seats.push(call);
+                    continue;
+                }
+                (Up::Watch(watch), _) => {
+                    self.calls[call].budget_kbit = Some(watch.budget_kbit);
                     continue;
                 }
                 (Up::Ping { echo }, _) => Down::Pong(Pong { echo, received: time, sent: read, terms }),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quayside_cluster::protocol::address::{GateId, Group};
 use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::event::{RoundTiming, Verdicts};
-use quayside_cluster::protocol::message::{Endings, NotLeader, SessionReply, Streamed, UntoldHellos};
+use quayside_cluster::protocol::message::{Endings, NotLeader, SessionReply, UntoldHellos};
 use quayside_cluster::timeouts::LAPSE_AFTER;
 use quayside_cluster::timeouts::{ROLL_EVERY_SWEEPS, SWEEP_EVERY};
 use quayside_cluster::{Address, Event, Layout, Message};
@@ -20,7 +20,7 @@ use super::cues::CueRelay;
 use super::egress::{Egress, FeederRounds};
 use super::ingress::Ingress;
 use super::lookups::{self, Lookups};
-use super::outgoing::{Carrier, ConnectionId, Outlet, SeatAttempt, Transmit};
+use super::outgoing::{Carrier, ConnectionId, Outlet, Transmit};
 use super::sessions::{Hello, Sessions};
 use super::{Out, Status, Update};
 
@@ -138,8 +138,9 @@ impl Frontend {
     ) {
         let (seat, mut own, mut outlet) = (envelope.seat, None, None);
         let Frontend { context, connections, sessions, ingress, egress, .. } = self;
-        if let Some(slot) = connections.players.slot_at(connection, seat) {
-            let mut player = connections.players.at(slot).expect("a seat's player is in");
+        if let Some(slot) = connections.players.slot_at(connection, seat)
+            && let Some(mut player) = connections.players.at(slot)
+        {
             player.silent = 0;
             player.heard.note(arrived);
             if !player.meter.messages.take(now) {
@@ -168,7 +169,7 @@ impl Frontend {
             }
             (Ok(Up::Hello { version, attempt, session, purpose, ticket }), _) => {
                 let (caller, hello) =
-                    (SeatAttempt { outlet, seat, attempt }, Hello::new(version, session, purpose));
+                    (connections.new_caller(outlet, seat, attempt), Hello::new(version, session, purpose));
                 sessions.hello(arrived, caller, hello, ticket, context, connections);
                 *paid = Riders::of_hello(seat);
             }
@@ -219,7 +220,7 @@ impl Frontend {
     /// Handles the messages that only a seated player may send, apart from inputs for their own body.
     fn serve(&mut self, now: Time, arrived: Time, own: BodyId, message: Up) {
         let Frontend { context, connections, sessions, egress, lookups, cues, .. } = self;
-        let player = &mut connections.players.get(own).expect("a seat's player is in");
+        let Some(player) = &mut connections.players.get(own) else { return };
         let outgoing = &mut connections.outgoing;
         match message {
             Up::Leave { body } if body == own || player.is_spectator() => sessions.leave(own, connections),
@@ -239,9 +240,8 @@ impl Frontend {
             Up::Who(question) => {
                 let (connection, seat) = (player.outlet.connection, player.seat);
                 let pass = connections.entry(connection, seat).and_then(|entry| entry.pass.clone());
-                let pass = pass.expect("a seat that is in has shown a ticket");
                 let Connections { players, outgoing, .. } = connections;
-                let player = &mut players.get(own).expect("a seat's player is in");
+                let (Some(pass), Some(player)) = (pass, &mut players.get(own)) else { return };
                 lookups.people.hear_player(now, question, &pass, egress.snapshots(), player, outgoing)
             }
             Up::AskVenue { name } => {
@@ -251,11 +251,11 @@ impl Frontend {
                     .for_each(|config| lookups::send_venue(now, name, config, player, outgoing));
             }
             Up::Sample(sample) => {
-                if let Some(present) =
-                    context.tick_at(now).filter(|_| sample.body == own && context.may_serve())
+                if let Some(config) =
+                    context.config.as_ref().filter(|_| sample.body == own && context.may_serve())
                 {
                     let (streams, performers) = egress.streams_and_performers();
-                    streams.hear_player(now, present, sample, performers);
+                    streams.hear_player((now, arrived), config.terms.schedule, sample, performers);
                 }
             }
             Up::Cue(message) => cues.hear(now, message, &egress.snapshots().cues, player, outgoing),
@@ -369,9 +369,11 @@ impl Frontend {
             (_, Message::People(people)) => {
                 lookups.people.hear_control(now, people, &mut connections.players, &mut connections.outgoing);
             }
-            (_, Message::Streamed(Streamed(sample))) => {
+            (_, Message::Streamed(streamed)) => {
                 let (streams, performers) = self.egress.streams_and_performers();
-                context.tick_at(now).inspect(|&present| _ = streams.hear(now, present, &sample, performers));
+                context
+                    .tick_at(now)
+                    .inspect(|&present| _ = streams.hear(now, present, &streamed, performers));
             }
             (_, Message::ExactReply(reply)) => lookups.exact.hear(reply, context, connections),
             _ => {}
@@ -382,8 +384,9 @@ impl Frontend {
     pub fn hurry(&mut self, now: Time, out: &mut Out) {
         self.context.now = self.context.now.max(now);
         self.ingress.wake(now, &self.context, &mut self.connections.players, out);
-        for sample in self.egress.streams.made.drain(..) {
-            out.send(Address::Gate(self.sessions.partners.me), Streamed(sample));
+        self.egress.streams.note_turn(now);
+        for streamed in self.egress.streams.made.drain(..) {
+            out.send(Address::Gate(self.sessions.partners.me), streamed);
         }
     }
 
@@ -532,6 +535,16 @@ impl Frontend {
             idle,
             doubted: self.sessions.pending.doubts.latest(),
         }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn age_by_a_second(&mut self) {
+        self.connections.sweep(self.context.now);
+    }
+
+    #[cfg(test)]
+    pub(crate) fn audit(&mut self) {
+        self.connections.audit();
     }
 
     /// How much of the time its thread has lately had no rest.

@@ -42,7 +42,13 @@ pub struct SeatAttempt {
     pub outlet: Outlet,
     pub seat: Seat,
     pub attempt: u32,
+    pub reservation: Reservation,
 }
+
+/// Ties a seat to the one ticket that it is kept for. A client picks its connection, seat and attempt, and can bring them round
+/// again while a check or a join is pending. The gate picks this, and never the same twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reservation(pub u64);
 
 /// Packets that wait for the shell. Messages to one connection share a packet while it has room, and
 /// buffers are used again, so that nothing is allocated once the gate is warm.

@@ -6,6 +6,7 @@ mod pass;
 mod seat;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use quayside_cluster::protocol::message::Admitted;
 use quayside_wire::{
@@ -20,7 +21,7 @@ pub use self::pairing::Pairing;
 pub use self::pass::Pass;
 pub use self::seat::{Ending, SeatEntry, SeatState};
 use super::context::Context;
-use super::outgoing::{ConnectionId, Outgoing, Outlet, SeatAttempt};
+use super::outgoing::{ConnectionId, Outgoing, Outlet, Reservation, SeatAttempt};
 use super::players::{Caller, Duty, Player, Players};
 
 /// For this many seconds a seat remembers how it ended, in case the message that said so was lost.
@@ -36,6 +37,7 @@ pub struct Connections {
     by_id: FxHashMap<ConnectionId, Connection>,
     /// Those whose number of players the shell has yet to be told.
     recounted: BTreeSet<ConnectionId>,
+    last_reservation: Reservation,
     pub holders: Holders,
     /// Those whose welcome waits until the gate may serve again.
     unwelcomed: BTreeSet<BodyId>,
@@ -50,7 +52,7 @@ struct Connection {
     outlet: Outlet,
     seats: FxHashMap<Seat, SeatEntry>,
     meter: ConnectionMeter,
-    /// For how many seconds it has had no seat at all.
+    /// For how many seconds it has had no seat that has shown a good ticket.
     vacant: u8,
 }
 
@@ -81,7 +83,7 @@ impl Connections {
 
     pub fn poll_recount(&mut self) -> Option<(ConnectionId, usize)> {
         let connection = self.recounted.pop_first()?;
-        let open = &self.by_id[&connection];
+        let open = self.by_id.get(&connection)?;
         Some((connection, open.meter.holders.min(open.seats.len()).max(1)))
     }
 
@@ -89,8 +91,9 @@ impl Connections {
     pub fn for_players_on(&mut self, connection: ConnectionId, mut visit: impl FnMut(&mut Player, usize)) {
         let Some(open) = self.by_id.get(&connection) else { return };
         let count = open.bodies().count();
-        open.bodies()
-            .for_each(|body| visit(&mut self.players.get(body).expect("a seat's player is in"), count));
+        for body in open.bodies() {
+            self.players.get(body).into_iter().for_each(|mut player| visit(&mut player, count));
+        }
     }
 
     /// Returns where replies go, if the message is to be read. It is for a seat that is not in. Unless a hello has paid for it, the connection does.
@@ -125,7 +128,7 @@ impl Connections {
             Showing::TooOftenElsewhere => return Err(Reason::Displaced),
             Showing::Again => {}
             Showing::First { instead_of } => {
-                self.by_id.get_mut(&connection).expect("the ticket came over it").meter.holders += 1;
+                self.by_id.entry(connection).and_modify(|open| open.meter.holders += 1);
                 instead_of.into_iter().for_each(|oldest| self.debit(oldest));
             }
         }
@@ -134,8 +137,8 @@ impl Connections {
     }
 
     fn debit(&mut self, connection: ConnectionId) {
-        let meter = &mut self.by_id.get_mut(&connection).expect("it is open").meter;
-        meter.holders -= 1;
+        let Some(Connection { meter, .. }) = self.by_id.get_mut(&connection) else { return };
+        meter.holders = meter.holders.saturating_sub(1);
         if meter.holders == 0 {
             self.hang_up(
                 connection,
@@ -147,13 +150,22 @@ impl Connections {
         }
     }
 
+    /// For a message that shows a ticket.
+    pub fn new_caller(&mut self, outlet: Outlet, seat: Seat, attempt: u32) -> SeatAttempt {
+        self.last_reservation.0 += 1;
+        SeatAttempt { outlet, seat, attempt, reservation: self.last_reservation }
+    }
+
     /// Ends whatever the seat had, and keeps it for the caller while their ticket is checked.
-    pub fn reserve(&mut self, SeatAttempt { outlet, seat, attempt }: SeatAttempt, greeted: Time) {
+    pub fn reserve(
+        &mut self,
+        SeatAttempt { outlet, seat, attempt, reservation }: SeatAttempt,
+        greeted: Time,
+    ) {
         self.end_seat(outlet.connection, seat, Ending::Bye);
-        let Connection { seats, .. } =
-            self.by_id.get_mut(&outlet.connection).expect("the hello came over it");
+        let Some(Connection { seats, .. }) = self.by_id.get_mut(&outlet.connection) else { return };
         let former = seats.get(&seat).and_then(|entry| entry.former);
-        seats.insert(seat, SeatEntry { attempt, former, greeted, ..SeatEntry::default() });
+        seats.insert(seat, SeatEntry { attempt, reservation, former, greeted, ..SeatEntry::default() });
     }
 
     /// The caller's ticket is this player's. Their packets count as heard from the hello on, with or without a seat (P6).
@@ -185,7 +197,7 @@ impl Connections {
     /// When the caller last said hello, if their seat is still kept for them.
     pub fn waiting_since(&self, caller: SeatAttempt) -> Option<Time> {
         let entry = self.by_id.get(&caller.outlet.connection)?.seats.get(&caller.seat)?;
-        entry.waits_with(caller.attempt).then_some(entry.greeted)
+        entry.waits_for(caller).then_some(entry.greeted)
     }
 
     pub fn is_waiting(&self, caller: SeatAttempt) -> bool {
@@ -195,13 +207,13 @@ impl Connections {
     pub fn is_untold(&self, caller: SeatAttempt) -> bool {
         let entry = self.by_id.get(&caller.outlet.connection).and_then(|open| open.seats.get(&caller.seat));
         entry.is_some_and(|it| {
-            it.attempt == caller.attempt && matches!(it.state, SeatState::Ended(Ending::Untold))
+            it.reservation == caller.reservation && matches!(it.state, SeatState::Ended(Ending::Untold))
         })
     }
 
     pub fn pairing_of(&mut self, caller: SeatAttempt) -> Option<(&mut Pairing, &mut Outgoing)> {
         let entry = self.by_id.get_mut(&caller.outlet.connection)?.seats.get_mut(&caller.seat)?;
-        let waits = entry.waits_with(caller.attempt);
+        let waits = entry.waits_for(caller);
         Some((entry.pairing.as_deref_mut().filter(|_| waits)?, &mut self.outgoing))
     }
 
@@ -212,7 +224,7 @@ impl Connections {
         }
     }
 
-    /// Puts a player in their seat, unless that has gone.
+    /// Puts a player in their seat, if that is still kept for them.
     pub fn seat(
         &mut self,
         now: Time,
@@ -221,8 +233,11 @@ impl Connections {
         duty: Duty,
     ) -> Option<Player<'_>> {
         let seats = &mut self.by_id.get_mut(&caller.outlet.connection)?.seats;
-        let entry = seats.get_mut(&caller.seat)?;
-        let mut player = self.players.insert(now, admitted, caller, duty);
+        let is_theirs = |pass: &Pass| pass.player == admitted.session.player && pass.allows(admitted.role);
+        let entry = seats
+            .get_mut(&caller.seat)
+            .filter(|it| it.waits_for(caller) && it.pass.as_deref().is_some_and(is_theirs))?;
+        let mut player = self.players.insert(now, admitted, caller, duty)?;
         entry.state = SeatState::In(player.body);
         if let Some(watch) = &entry.watch {
             player.traffic.set_limits(watch.budget_kbit, None);
@@ -293,11 +308,15 @@ impl Connections {
 
     pub fn end_seat(&mut self, connection: ConnectionId, seat: Seat, ending: Ending) {
         let Some(entry) = self.entry(connection, seat) else { return };
-        entry.age = 0;
+        // Ending a seat again and again must not keep it.
+        if !matches!(&entry.state, SeatState::Ended(earlier) if !matches!(earlier, Ending::Untold)) {
+            entry.age = 0;
+        }
         if let SeatState::In(body) = std::mem::replace(&mut entry.state, SeatState::Ended(ending)) {
             entry.former = Some(body);
-            let mut player = self.players.get(body).expect("a seat's player is in");
-            while player.send_answers(0, &mut self.outgoing) > 0 {}
+            if let Some(mut player) = self.players.get(body) {
+                while player.send_answers(0, &mut self.outgoing) > 0 {}
+            }
             self.players.remove(body);
         }
         self.repeat_ending(connection, seat);
@@ -405,7 +424,9 @@ impl Connections {
                 }
             });
             self.recounted.extend((open.meter.holders > 1 && open.seats.len() < seats).then_some(connection));
-            let is_over = |it: &SeatEntry| matches!(it.state, SeatState::Ended(_)) && it.age > ENDING_KEPT;
+            let is_over = |it: &SeatEntry| {
+                it.pass.is_none() || (matches!(it.state, SeatState::Ended(_)) && it.age > ENDING_KEPT)
+            };
             open.vacant = if open.seats.values().all(is_over) { open.vacant + 1 } else { 0 };
             vacant.extend((open.vacant > IDLE_SECONDS).then_some(connection));
         }
@@ -435,6 +456,48 @@ impl Connections {
         for (connection, seat) in revoked {
             self.close_seat(connection, seat, Reason::BadTicket, &why);
         }
+    }
+
+    /// Takes a good ticket that a seat has shown in place of its last, whatever that gives or takes away. Tickets need not
+    /// say when they were issued, so an old one that was delayed holds until the client repeats the new.
+    pub fn renew(&mut self, connection: ConnectionId, seat: Seat, new: Pass) {
+        let role =
+            self.players.slot_at(connection, seat).and_then(|slot| self.players.at(slot)).map(|it| it.role);
+        let Some(held) = self.entry(connection, seat).and_then(|it| it.pass.as_mut()) else { return };
+        let is_own = new.player == held.player;
+        if is_own && role.map_or(new.role == held.role, |role| new.allows(role)) {
+            *held = new.into();
+        } else if is_own && role.is_some() {
+            self.close_seat(
+                connection,
+                seat,
+                Reason::BadTicket,
+                "the new ticket has another role; say hello with it",
+            );
+        } else {
+            Arc::make_mut(held).pass_over(&new);
+        }
+    }
+
+    /// Panics unless seats and players agree, and each seat that is served has a ticket of its own player and role.
+    #[cfg(test)]
+    pub fn audit(&mut self) {
+        let mut seated = 0;
+        for (&connection, open) in &self.by_id {
+            for (&seat, entry) in &open.seats {
+                assert!(
+                    entry.pass.is_some() || matches!(entry.state, SeatState::Waiting | SeatState::Ended(_)),
+                    "{entry:?}"
+                );
+                let (SeatState::In(body), Some(pass)) = (&entry.state, &entry.pass) else { continue };
+                assert_eq!(self.players.slot_at(connection, seat), self.players.slot_of(*body));
+                let player = self.players.get(*body).expect("a seat's player is in");
+                assert!(pass.player == player.session.player && pass.allows(player.role), "{entry:?}");
+                assert_eq!((player.attempt, player.cold.reservation), (entry.attempt, entry.reservation));
+                seated += 1;
+            }
+        }
+        assert_eq!(seated, self.players.count());
     }
 
     pub fn close_players(&mut self, reason: Reason, why: &str, which: impl Fn(&Player) -> bool) {

@@ -59,7 +59,7 @@ impl Pairing {
     pub fn advance(
         &mut self,
         context: &Context,
-        SeatAttempt { outlet, seat, attempt }: SeatAttempt,
+        SeatAttempt { outlet, seat, attempt, .. }: SeatAttempt,
         partners: &mut Matchmaker,
         referrals: &mut Referrals,
         outgoing: &mut Outgoing,

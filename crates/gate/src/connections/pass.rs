@@ -36,14 +36,14 @@ impl Pass {
         self.checked == fingerprint(token)
     }
 
-    /// Takes a good ticket in place of this one, if it is for the same player and role. One that ends sooner is taken for
-    /// an older one that has been delayed, unless another key has signed it.
-    pub fn renew(&mut self, new: Pass) {
-        self.checked = new.checked;
-        let is_newer = new.expires >= self.expires || new.signer != self.signer;
-        if is_newer && (new.player, new.role) == (self.player, self.role) {
-            *self = new;
-        }
+    /// Remembers a ticket that is good, and does not take the place of this one.
+    pub fn pass_over(&mut self, other: &Pass) {
+        self.checked = other.checked;
+    }
+
+    /// Whether its holder may go on in a session of this role. A fan who is made a performer keeps the body that they have.
+    pub fn allows(&self, role: PlayerRole) -> bool {
+        self.role == role || (self.role, role) == (PlayerRole::Performer, PlayerRole::Fan)
     }
 
     /// Whether its holder may look for the player with this id. They know their own, and that of the friend whom they came to.

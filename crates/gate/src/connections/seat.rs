@@ -8,11 +8,13 @@ use quayside_world::BodyId;
 
 use super::pairing::Pairing;
 use super::pass::Pass;
+use crate::outgoing::{Reservation, SeatAttempt};
 use crate::players::Caller;
 
 #[derive(Debug, Default)]
 pub struct SeatEntry {
     pub attempt: u32,
+    pub reservation: Reservation,
     pub state: SeatState,
     /// The body that this seat had before. Stray messages about it are not forgeries.
     pub former: Option<BodyId>,
@@ -37,8 +39,8 @@ pub struct SeatEntry {
 }
 
 impl SeatEntry {
-    pub fn waits_with(&self, attempt: u32) -> bool {
-        self.attempt == attempt && matches!(self.state, SeatState::Waiting)
+    pub fn waits_for(&self, caller: SeatAttempt) -> bool {
+        self.reservation == caller.reservation && matches!(self.state, SeatState::Waiting)
     }
 }
 

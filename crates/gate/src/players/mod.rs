@@ -26,7 +26,7 @@ use quayside_world::{BodyId, Tick};
 use rustc_hash::FxHashMap;
 
 use self::answers::RecentAnswers;
-pub use self::bandwidth::{Share, Sharing, bytes_a_second};
+pub use self::bandwidth::{BandwidthBudget, Share, Sharing, bytes_a_second};
 pub use self::callers::Caller;
 use self::callers::Callers;
 pub use self::crowd::CrowdSender;
@@ -94,7 +94,7 @@ impl Players {
 
     /// Makes this the own gate of a player whose partner it was.
     pub fn promote(&mut self, body: BodyId) {
-        let duty = self.get(body).expect("a seat's player is in").duty;
+        let Some(Player { duty, .. }) = self.get(body) else { return };
         if let Duty::Cover(former) = *duty {
             *duty = Duty::Serve(Partnership::taking_over(former));
             self.set_covers(body, false);
@@ -104,7 +104,7 @@ impl Players {
     /// Makes this the partner of a player who has moved from it to `gate`. Returns them, unless it has no final ticks for them
     /// or is their partner already.
     pub fn demote(&mut self, body: BodyId, gate: GateId) -> Option<Player<'_>> {
-        let duty = self.get(body).expect("a seat's player is in").duty;
+        let duty = self.get(body)?.duty;
         if !matches!(duty, Duty::Serve(_) | Duty::Hushed { sends_finals: true, .. }) {
             return None;
         }
@@ -282,8 +282,18 @@ impl Players {
         next
     }
 
-    /// Only `Connections` seats and unseats a player.
-    pub fn insert(&mut self, now: Time, admitted: Admitted, caller: SeatAttempt, duty: Duty) -> Player<'_> {
+    /// Does nothing if the body or the seat is taken. Only `Connections` seats and unseats a player.
+    pub fn insert(
+        &mut self,
+        now: Time,
+        admitted: Admitted,
+        caller: SeatAttempt,
+        duty: Duty,
+    ) -> Option<Player<'_>> {
+        let seat = (caller.outlet.connection, caller.seat);
+        if self.by_body.contains_key(&admitted.body) || self.by_seat.contains_key(&seat) {
+            return None;
+        }
         let mut link = Link::new(admitted, caller);
         link.heard = self.unseated.remove(&link.body).map_or(link.heard, |(_, heard)| heard);
         let meter = self.meters.remove(&link.session.player).unwrap_or_default();
@@ -291,25 +301,24 @@ impl Players {
         self.order.push(slot);
         self.covered += usize::from(matches!(duty, Duty::Cover(_)));
         put(&mut self.covers, slot, matches!(duty, Duty::Cover(_)));
-        assert!(self.by_body.insert(link.body, slot).is_none(), "one body has two seats");
+        self.by_body.insert(link.body, slot);
         self.spectators.extend(link.is_spectator().then_some((link.session.player, link.body)));
-        let seat = (link.outlet.connection, link.seat);
-        assert!(self.by_seat.insert(seat, slot).is_none(), "one seat has two bodies");
+        self.by_seat.insert(seat, slot);
 
         let answers = RecentAnswers::new(admitted.since, admitted.last_input);
         let share = if matches!(duty, Duty::Cover(_)) { Share::Backup } else { Share::Primary };
         put(&mut self.sessions, slot, SessionRow { link, duty });
         put(&mut self.ingress, slot, IngressRow { meter, answers });
         put(&mut self.egress, slot, EgressRow::new(now, admitted.since, share));
-        put(&mut self.cold, slot, ColdRow::default());
+        put(&mut self.cold, slot, ColdRow { reservation: caller.reservation, ..ColdRow::default() });
         put(&mut self.owed_by, slot, Time::NEVER);
         put(&mut self.taken, slot, true);
-        self.at(slot).expect("it has just been taken")
+        self.at(slot)
     }
 
     pub fn remove(&mut self, body: BodyId) {
-        let at = self.by_body.remove(&body).expect("a seat's player is in").0 as usize;
-        assert!(std::mem::take(&mut self.taken[at]), "a body's slot is taken");
+        let Some(at) = self.by_body.remove(&body).map(|slot| slot.0 as usize) else { return };
+        self.taken[at] = false;
         let SessionRow { link, duty } = &self.sessions[at];
         if link.is_spectator() {
             self.spectators.remove(&link.session.player);

@@ -17,7 +17,7 @@ use super::partnership::{Duty, OLD_GATE_SENDS_FOR};
 use super::rows::{ColdRow, EgressRow, IngressRow, Link, SessionRow, Waiting};
 use super::sight::ShownBodies;
 use super::viewer::Viewer;
-use crate::outgoing::Outgoing;
+use crate::outgoing::{Outgoing, SeatAttempt};
 
 /// A player who is in, through this gate. It holds only addresses, so a row that is not used is not read.
 /// The fields of their [`Link`] are reached as its own.
@@ -75,6 +75,11 @@ impl<'a> Player<'a> {
             first_watch,
             cold,
         }
+    }
+
+    pub fn caller(&self) -> SeatAttempt {
+        let Link { outlet, seat, attempt, .. } = *self.link;
+        SeatAttempt { outlet, seat, attempt, reservation: self.cold.reservation }
     }
 
     /// Whether a repeated hello is to be answered.

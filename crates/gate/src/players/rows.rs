@@ -16,7 +16,7 @@ use super::orphanhood::Orphanhood;
 use super::partnership::Duty;
 use super::sight::ShownBodies;
 use super::viewer::Viewer;
-use crate::outgoing::{Outlet, SeatAttempt};
+use crate::outgoing::{Outlet, Reservation, SeatAttempt};
 
 /// Who a player is, where they sit, and when they were last heard and will next be written to.
 #[derive(Clone, Copy, Debug)]
@@ -47,7 +47,7 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(admitted: Admitted, SeatAttempt { outlet, seat, attempt }: SeatAttempt) -> Link {
+    pub fn new(admitted: Admitted, SeatAttempt { outlet, seat, attempt, .. }: SeatAttempt) -> Link {
         Link {
             session: admitted.session,
             body: admitted.body,
@@ -65,10 +65,6 @@ impl Link {
             is_hedged: false,
             receipt: FrameReceipt::default(),
         }
-    }
-
-    pub fn caller(&self) -> SeatAttempt {
-        SeatAttempt { outlet: self.outlet, seat: self.seat, attempt: self.attempt }
     }
 
     #[inline]
@@ -130,6 +126,7 @@ pub struct Waiting {
 /// What neither a usual input nor a usual frame needs.
 #[derive(Debug, Default)]
 pub struct ColdRow {
+    pub reservation: Reservation,
     /// They have been asked to move, and until then the final ticks that they lack are left to their next gate.
     pub leaving_until: Time,
     /// The last tick that this partner has undertaken to send.

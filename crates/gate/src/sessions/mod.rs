@@ -91,11 +91,15 @@ impl Sessions {
         context: &Context,
         connections: &mut Connections,
     ) {
-        let SeatAttempt { outlet: Outlet { connection, .. }, seat, attempt } = caller;
-        if connections.entry(connection, seat).is_some_and(|entry| attempt <= entry.attempt) {
-            self.pending.renew(context.now, (connection, seat), ticket, connections);
-        }
-        if let Some(entry) = connections.entry(connection, seat).filter(|entry| attempt <= entry.attempt) {
+        let SeatAttempt { outlet: Outlet { connection, .. }, seat, attempt, .. } = caller;
+        if let Some(latest) =
+            connections.entry(connection, seat).map(|it| it.attempt).filter(|&it| attempt <= it)
+        {
+            // An earlier attempt's ticket is no news.
+            if attempt == latest {
+                self.pending.renew(context.now, (connection, seat), ticket, connections);
+            }
+            let Some(entry) = connections.entry(connection, seat) else { return };
             match entry.state {
                 SeatState::Waiting | SeatState::StandingBy => {
                     (entry.age, entry.greeted) = (0, arrived);
@@ -141,16 +145,23 @@ impl Sessions {
         context: &Context,
         connections: &mut Connections,
     ) {
+        if connections.entry(outlet.connection, seat).is_none() {
+            return self.knock(
+                now,
+                connections.new_caller(outlet, seat, 0),
+                None,
+                ticket,
+                context,
+                connections,
+            );
+        }
         self.pending.renew(context.now, (outlet.connection, seat), ticket, connections);
         match connections.entry(outlet.connection, seat) {
-            None => {
-                self.knock(now, SeatAttempt { outlet, seat, attempt: 0 }, None, ticket, context, connections)
-            }
             Some(SeatEntry { state: SeatState::StandingBy, age, .. }) => {
                 *age = 0;
                 standby::say_ready(now, outlet, seat, context, connections);
             }
-            Some(_) => connections.repeat_ending(outlet.connection, seat),
+            _ => connections.repeat_ending(outlet.connection, seat),
         }
     }
 
@@ -180,7 +191,7 @@ impl Sessions {
         context: &Context,
         connections: &mut Connections,
     ) {
-        let mut player = connections.players.get(body).expect("a seat's player is in");
+        let Some(mut player) = connections.players.get(body) else { return };
         if roles.attempt > player.attempt {
             player.hush();
             if let Some(gate) = roles.covers_for.map(GateId)
@@ -199,8 +210,7 @@ impl Sessions {
     }
 
     pub fn leave(&mut self, body: BodyId, connections: &mut Connections) {
-        let player = connections.players.get(body).expect("a seat's player is in");
-        self.pending.queue_leave(player.session);
+        connections.players.get(body).into_iter().for_each(|player| self.pending.queue_leave(player.session));
     }
 
     /// Checks the tickets whose turn has come, and sends each who showed a good one on their way.
@@ -253,6 +263,12 @@ impl Sessions {
                     }
                     _ => {}
                 }
+            }
+            // A ban makes a partner ask outright. If that has since been lifted, the player's own gate may yet begin the session.
+            if matches!(end, SessionEnd::Unknown | SessionEnd::Lost(_))
+                && self.pending.awaits_as_partner(session, connections)
+            {
+                continue;
             }
             if let Some((caller, purpose, role)) = self.pending.take_joining(session, connections) {
                 // One who was in is not told to wait, as a joiner would be.
@@ -408,7 +424,7 @@ impl Sessions {
         context: &Context,
         connections: &mut Connections,
     ) -> bool {
-        let (SeatAttempt { outlet, seat, attempt }, players) = (caller, &mut connections.players);
+        let (SeatAttempt { outlet, seat, attempt, .. }, players) = (caller, &mut connections.players);
         let player = players.slot_at(outlet.connection, seat).and_then(|slot| players.at(slot));
         let player = player.filter(|player| player.session.id == hello.session);
         // A newcomer whose gate has failed may not know yet that they have a body.
@@ -420,11 +436,8 @@ impl Sessions {
         if !connections.holders.show_again(context.now, player.session.player, outlet.connection) {
             return false;
         }
-        let allows = |role| {
-            role == PlayerRole::Performer || (role == PlayerRole::Fan && player.role != PlayerRole::Performer)
-        };
         let pass = match self.pending.check_at_once(context.now, ticket) {
-            Some(Ok(it)) if it.player == player.session.player && allows(it.role) => it,
+            Some(Ok(it)) if it.player == player.session.player && it.allows(player.role) => it,
             // They keep only what they would have kept by saying nothing.
             Some(Err(_)) if hello.can_renew => {
                 player.send(context.now, Down::Renew { attempt }, &mut connections.outgoing);
@@ -455,8 +468,9 @@ impl Sessions {
         player.attempt = attempt;
         let body = player.body;
         players.promote(body);
-        let entry = connections.entry(outlet.connection, seat).expect("the player sits there");
-        (entry.attempt, entry.pass) = (attempt, Some(pass.into()));
+        if let Some(entry) = connections.entry(outlet.connection, seat) {
+            (entry.attempt, entry.pass) = (attempt, Some(pass.into()));
+        }
         self.welcome(body, false, context, connections);
         true
     }
@@ -464,7 +478,7 @@ impl Sessions {
     /// Welcomes a player who has just been seated, and names a partner to them.
     fn welcome(&mut self, body: BodyId, may_send_on: bool, context: &Context, connections: &mut Connections) {
         connections.welcome(context, body);
-        let player = &mut connections.players.get(body).expect("the player has just been seated");
+        let Some(player) = &mut connections.players.get(body) else { return };
         if may_send_on {
             self.referrals.meet_newcomer(context.now, player, &mut self.partners, &mut connections.outgoing);
         }
@@ -592,7 +606,7 @@ impl Sessions {
 
     /// Their session is over, and the log is to say how it ended. Their answers do not wait for that.
     fn unseat_player(&mut self, body: BodyId, connections: &mut Connections) {
-        let player = connections.players.get(body).expect("a seat's player is in");
+        let Some(player) = connections.players.get(body) else { return };
         let (caller, session) = (player.caller(), player.session);
         let had = (!player.is_spectator()).then_some((body, player.epoch));
         self.untold.unseat(session, caller, connections);
@@ -616,7 +630,7 @@ impl Sessions {
     /// Tells a seat that its session is over. The connection stays, as it may want answers or to join anew.
     fn retire(
         &mut self,
-        caller @ SeatAttempt { outlet, seat, attempt }: SeatAttempt,
+        caller @ SeatAttempt { outlet, seat, attempt, .. }: SeatAttempt,
         player: PlayerId,
         end: SessionEnd,
         ban_message: Option<&str>,

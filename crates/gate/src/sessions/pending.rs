@@ -245,9 +245,8 @@ impl PendingSessions {
         if let Some(player) = held.filter(|it| !it.has_seen(token)).map(|it| it.player)
             && connections.holders.show_again(now, player, connection)
             && let Some(Ok(new)) = self.check_at_once(now, token)
-            && let Some(pass) = connections.entry(connection, seat).and_then(|it| it.pass.as_mut())
         {
-            Arc::make_mut(pass).renew(new);
+            connections.renew(connection, seat, new);
         }
     }
 
@@ -401,6 +400,12 @@ impl PendingSessions {
         self.rouse(session);
         let Joining { caller, purpose, role, .. } = self.joining.remove(&session)?;
         connections.is_waiting(caller).then_some((caller, purpose, role))
+    }
+
+    /// Whether this gate keeps a seat as the partner of a newcomer, whose session need not have begun.
+    pub fn awaits_as_partner(&self, session: SessionKey, connections: &mut Connections) -> bool {
+        let partner = self.joining.get(&session).filter(|it| matches!(it.purpose, Purpose::Partner { .. }));
+        partner.is_some_and(|it| connections.pairing_of(it.caller).is_some())
     }
 
     fn rouse(&mut self, session: SessionKey) {

@@ -27,8 +27,10 @@ struct Session {
     outlet: Outlet,
     seat: Seat,
     player: PlayerId,
-    /// In seconds since it last asked, within its allowance.
+    /// In seconds since it last asked in vain, within its allowance.
     silent: u8,
+    /// From then on, asking does not keep it. Otherwise a banned player could stay for ever.
+    is_answered: bool,
     /// To a restore. What the log does not have of it may have been accepted all the same.
     is_lost: bool,
 }
@@ -43,17 +45,23 @@ impl Retired {
         seat: Seat,
         is_lost: bool,
     ) {
-        self.sessions.insert(session, Session { outlet, seat, player, silent: 0, is_lost });
+        self.sessions
+            .insert(session, Session { outlet, seat, player, silent: 0, is_answered: false, is_lost });
     }
 
     /// Whether one more of its inputs may be passed on to the log.
     pub fn may_ask(&mut self, now: Time, session: (BodyId, Epoch)) -> bool {
         let Some(session) = self.sessions.get_mut(&session) else { return false };
         let is_paid = self.allowances.entry(session.player).or_default().take(now);
-        if is_paid {
+        if is_paid && !session.is_answered {
             session.silent = 0;
         }
         is_paid
+    }
+
+    /// Whether the log has yet to answer any of the inputs that it has asked about.
+    pub fn is_unanswered(&self, session: (BodyId, Epoch)) -> bool {
+        self.sessions.get(&session).is_some_and(|it| !it.is_answered)
     }
 
     /// One of its inputs has been passed on to the log.
@@ -70,6 +78,7 @@ impl Retired {
     /// A lost session's number may have been another's too. An input is accepted for the tick that it is `stamped` with,
     /// and no two generations have the same ticks, so that tells whose answer this is.
     pub fn owe(&mut self, session: (BodyId, Epoch), (number, stamped): (InputNumber, Tick), answer: Answer) {
+        self.sessions.entry(session).and_modify(|it| it.is_answered = true);
         if !self.is_lost(session) {
             if self.sessions.contains_key(&session) {
                 self.owed.entry(session).or_default().push((number, answer));

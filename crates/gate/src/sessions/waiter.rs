@@ -65,7 +65,7 @@ impl Waiter {
         if !standing.is_called() {
             standing.again_ms = standing.again_ms.saturating_sub(now.since(at).as_millis() as u32).max(1);
         }
-        let SeatAttempt { outlet, seat, attempt } = caller;
+        let SeatAttempt { outlet, seat, attempt, .. } = caller;
         connections.outgoing.send(outlet, seat, Down::Queued { attempt, standing });
         true
     }

@@ -5,12 +5,14 @@
 
 mod relay;
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
+use quayside_cluster::protocol::message::Streamed;
 use quayside_cluster::token_bucket::TokenBucket;
-use quayside_wire::{
-    CrowdWriter, Down, MAX_DATAGRAM, MAX_LEAD_TICKS, MAX_PERFORMERS, Record, Sample, Seat, Time,
-};
+use quayside_wire::{CrowdWriter, Down, MAX_DATAGRAM, MAX_LEAD_TICKS, Sample, Schedule, Seat, Time};
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 
 pub use self::relay::StreamRelay;
@@ -23,34 +25,37 @@ const BYTES_A_SECOND: u64 = 9_375;
 type Allowance = TokenBucket<BYTES_A_SECOND, { MAX_DATAGRAM as u64 }>;
 /// A player whose whole crowd has waited for so many ticks gets half of that until it has caught up, and one who lacks slices a quarter.
 const CROWD_IS_BEHIND_BY: u64 = 6;
-/// A sample that has not gone to a player so long after it came never does.
+/// A sample that has not gone to a player so long after it came to its first gate never does.
 const LATE_AFTER: Duration = Duration::from_millis(200);
 /// One that has taken longer than this to come was held up on its way, and later ones are behind it.
 const MOST_TICKS_ON_THE_WAY: u64 = TICKS_PER_SECOND;
 
-const _: () = assert!(MAX_PERFORMERS <= u16::BITS as usize, "a cursor has a bit for each");
+/// So many samples can be on air at once, as a cursor has a bit for each.
+const PLACES: usize = u16::BITS as usize;
 
 /// One frontend's copy of every stream.
 #[derive(Debug, Default)]
 pub struct Streams {
-    /// A stream keeps its place while it lasts, as players' cursors go by that.
-    places: Vec<Option<Stream>>,
+    by_body: BTreeMap<BodyId, Stream>,
+    /// Players' cursors go by these. A stream keeps its place, unless there are more streams than places.
+    places: Vec<Option<OnAir>>,
     round: u8,
     allowance: Allowance,
-    /// Which stream is first to be given what there is of that.
-    turn: usize,
+    /// The last stream to be given some of that. The next is first in the next round.
+    last_served: Option<BodyId>,
+    last_turn: Time,
+    /// The last gap between turns that no sample may outlast.
+    stall: Range<Time>,
     /// This thread's own performers' samples, until the backend is given them.
-    pub made: Vec<Sample>,
+    pub made: Vec<Streamed>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Stream {
-    body: BodyId,
-    /// The tick of the newest sample, and when that came.
+    /// The tick of the newest sample, and when that came to the performer's gate.
     newest: (Tick, Time),
     /// That sample, until a round takes it up.
     waiting: Option<Sample>,
-    on_air: Option<OnAir>,
 }
 
 #[derive(Debug)]
@@ -65,51 +70,82 @@ struct OnAir {
 impl Streams {
     /// Takes a sample from a player's own seat. One from the future is stamped again: ticks must rise, so it would shut out
     /// all that followed until its own had come.
-    pub fn hear_player(&mut self, now: Time, present: Tick, sample: Sample<&[u8]>, performers: &[Record]) {
-        let is_timely = is_timely(sample.tick, present);
-        let sample = Sample { tick: sample.tick.min(present.next()), ..sample.owned() };
-        if is_timely && self.hear(now, present, &sample, performers) {
-            self.made.push(sample);
+    pub fn hear_player(
+        &mut self,
+        (now, arrived): (Time, Time),
+        schedule: Schedule,
+        sample: Sample<&[u8]>,
+        performers: &[BodyId],
+    ) {
+        self.note_turn(now);
+        let present = schedule.tick_at(now);
+        if !is_timely(sample.tick, present) {
+            return;
+        }
+        // TCP dates all that has waited together by its last byte. So one that was made during a stall may have come at once.
+        let made = schedule.start_of(sample.tick);
+        let came = if made < self.stall.end { arrived.min(made.max(self.stall.start)) } else { arrived };
+        let streamed = Streamed(Sample { tick: sample.tick.min(present.next()), ..sample.owned() }, came);
+        if self.hear(now, present, &streamed, performers) {
+            self.made.push(streamed);
         }
     }
 
-    /// Returns whether the sample is news. Only those whom everyone is shown have streams, and ticks must rise, so no
-    /// sender can draw more than one sample a tick.
-    pub fn hear(&mut self, now: Time, present: Tick, sample: &Sample, performers: &[Record]) -> bool {
-        if !is_timely(sample.tick, present) || !performers.iter().any(|it| it.body() == sample.body) {
+    /// The thread is running.
+    pub fn note_turn(&mut self, now: Time) {
+        let last = std::mem::replace(&mut self.last_turn, now);
+        if now > last + LATE_AFTER {
+            self.stall = last..now;
+        }
+    }
+
+    /// Returns whether the sample is news. Only performers have streams, and ticks must rise, so no sender can draw more
+    /// than one sample a tick.
+    pub fn hear(
+        &mut self,
+        now: Time,
+        present: Tick,
+        Streamed(sample, came): &Streamed,
+        performers: &[BodyId],
+    ) -> bool {
+        let came = now.min(*came);
+        if now > came + LATE_AFTER
+            || !is_timely(sample.tick, present)
+            || performers.binary_search(&sample.body).is_err()
+        {
             return false;
         }
-        self.places.resize_with(MAX_PERFORMERS, || None);
-        let own = self.places.iter().position(|it| it.as_ref().is_some_and(|it| it.body == sample.body));
-        let Some(place) = own.or_else(|| self.places.iter().position(Option::is_none)) else { return false };
-        let new = Stream { body: sample.body, newest: Default::default(), waiting: None, on_air: None };
-        let stream = self.places[place].get_or_insert(new);
+        let stream = self.by_body.entry(sample.body).or_default();
         let is_news = sample.tick > stream.newest.0;
         if is_news {
-            (stream.newest, stream.waiting) = ((sample.tick, now), Some(sample.clone()));
+            *stream = Stream { newest: (sample.tick, came), waiting: Some(sample.clone()) };
         }
         is_news
     }
 
-    /// Puts on air what has come since the last round, as far as the allowance goes, and forgets what is late.
+    /// Puts on air what has come since the last round, as far as the allowance and the places go, and forgets what is late.
     pub fn begin_round(&mut self, now: Time) {
         self.round = self.round.wrapping_add(1);
-        let (first, count, mut message) = (self.turn, self.places.len(), Vec::new());
-        for place in (first..first + count).map(|place| place % count) {
-            let slot = &mut self.places[place];
-            // Its last tick is remembered for as long as a repeat of that would be timely.
-            slot.take_if(|it| now > it.newest.1 + Duration::from_secs(2));
-            let Some(Stream { newest: (_, came), waiting, on_air, .. }) = slot else { continue };
-            on_air.take_if(|it| now > it.came + LATE_AFTER);
+        // A last tick is remembered for as long as a repeat of that would be timely.
+        self.by_body.retain(|_, it| now <= it.newest.1 + Duration::from_secs(2));
+        self.places.iter_mut().for_each(|place| _ = place.take_if(|it| now > it.came + LATE_AFTER));
+        let mut streams = Vec::from_iter(&mut self.by_body);
+        let first = streams.partition_point(|(body, _)| Some(**body) <= self.last_served);
+        streams.rotate_left(first);
+        let mut message = Vec::new();
+        for (&body, Stream { newest: (_, came), waiting }) in streams {
             waiting.take_if(|_| now > *came + LATE_AFTER);
             // It may run into debt, or short samples would keep a long one out.
-            if let Some(sample) = waiting.take_if(|_| self.allowance.left(now) > 0) {
+            if waiting.is_some()
+                && self.allowance.left(now) > 0
+                && let Some(place) = place_for(body, self.round, &mut self.places)
+                && let Some(sample) = waiting.take()
+            {
                 message.clear();
                 Down::Sample(sample.borrowed()).encode(Seat(0), &mut message);
                 self.allowance.spend(now, message.len());
-                *on_air =
-                    Some(OnAir { sample, message_bytes: message.len(), came: *came, round: self.round });
-                self.turn = (place + 1) % count;
+                *place = Some(OnAir { sample, message_bytes: message.len(), came: *came, round: self.round });
+                self.last_served = Some(body);
             }
         }
         while self.places.pop_if(|place| place.is_none()).is_some() {}
@@ -117,7 +153,7 @@ impl Streams {
 
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.places.is_empty()
+        self.by_body.is_empty()
     }
 
     /// Adds what the player has yet to be sent to the packet that their frame has ended, which holds `in_packet` bytes. It takes only
@@ -137,7 +173,7 @@ impl Streams {
         let room = room.saturating_sub(CrowdWriter::EMPTY_BYTES).min(self.share_of(player, pieces));
         let (mut bytes, mut turn) = (0, None);
         for place in (0..count).map(|nth| (usize::from(first) + nth) % count) {
-            let (bit, on_air) = (1 << place, self.places[place].as_ref().and_then(|it| it.on_air.as_ref()));
+            let (bit, on_air) = (1 << place, self.places[place].as_ref());
             let is_owed = |it: &&OnAir| owed & bit != 0 || self.round.wrapping_sub(it.round) < missed;
             let is_wanted = |it: &&OnAir| it.sample.body != player.body && !player.sight.is_hidden;
             let on_air = on_air.filter(is_owed).filter(is_wanted);
@@ -167,6 +203,17 @@ impl Streams {
         };
         usize::from(self.round.is_multiple_of(one_round_in)) * (BYTES_A_SECOND / TICKS_PER_SECOND) as usize
     }
+}
+
+/// The stream's own, or a free one, or else the one that has been on air longest, unless that is from this `round`.
+fn place_for(body: BodyId, round: u8, places: &mut Vec<Option<OnAir>>) -> Option<&mut Option<OnAir>> {
+    places.resize_with(PLACES, || None);
+    let claim = |place: &Option<OnAir>| match place {
+        Some(it) if it.sample.body == body => (0, Reverse(0)),
+        None => (1, Reverse(0)),
+        Some(it) => (2, Reverse(round.wrapping_sub(it.round))),
+    };
+    places.iter_mut().min_by_key(|place| claim(place)).filter(|place| claim(place) != (2, Reverse(0)))
 }
 
 fn is_timely(stamp: Tick, present: Tick) -> bool {

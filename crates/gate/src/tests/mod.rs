@@ -19,6 +19,7 @@ mod overload;
 mod partners;
 mod rig;
 mod rush;
+mod seats;
 mod sessions;
 mod show;
 mod sizes;

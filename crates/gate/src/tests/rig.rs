@@ -342,7 +342,7 @@ impl Rig {
             let tick = self.next_provisional;
             for body in self.dancers.clone().filter(|_| tick.0.is_multiple_of(2)).map(BodyId) {
                 let sample = quayside_wire::Sample { body, tick, bytes: [0; 128].into() };
-                self.tell(Address::Gate(GateId(9)), Streamed(sample).into());
+                self.tell(Address::Gate(GateId(9)), Streamed(sample, self.now).into());
             }
             self.show(self.next_provisional, Lane::Provisional);
             self.next_provisional = self.next_provisional.next();

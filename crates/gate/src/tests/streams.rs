@@ -26,7 +26,7 @@ fn pose(body: u32, tick: Tick, bytes: usize) -> Sample {
 
 impl Rig {
     fn stream_from_afar(&mut self, sample: Sample) {
-        self.tell(Address::Gate(GateId(9)), Streamed(sample).into());
+        self.tell(Address::Gate(GateId(9)), Streamed(sample, self.now).into());
     }
 
     fn samples(&self, player: u32) -> Vec<Sample> {
@@ -42,7 +42,7 @@ impl Rig {
 
 /// Over 4 s, so many performers all stream at the same moments, in every `nth` tick. Returns what a player on each budget saw.
 fn audience_of(performers: u32, (bytes, nth): (usize, u32), budgets: &[u16]) -> Vec<Seen> {
-    let mut rig = concert(16);
+    let mut rig = concert(performers.max(16));
     let line = Line { delay: ms(40), ..Line::default() };
     let mut viewers = Vec::from_iter((500..).zip(budgets).map(|(player, &kbit)| {
         let mut viewer = Viewer::new(&mut rig, player, line);
@@ -95,6 +95,48 @@ fn sixteen_streams_at_their_limit_pass_no_budget_delay_no_final_tick_and_take_tu
 }
 
 #[test]
+fn any_number_of_performers_may_stream_and_they_take_turns() {
+    for (performers, nth) in [(17, 2), (40, 1)] {
+        let counts = counts_by_body(&audience_of(performers, (8, nth), &[300])[0]);
+        let (least, most) = (*counts.iter().min().unwrap(), *counts.iter().max().unwrap());
+        assert!(counts.len() == performers as usize && least >= 20 && most <= least + 10, "{counts:?}");
+    }
+}
+
+#[test]
+fn a_sample_that_has_waited_through_a_stall_of_either_gate_is_dropped() {
+    for (waited, count) in [(ms(100), 1), (ms(600), 0)] {
+        let mut rig = concert(2);
+        rig.admit([1, 500]);
+        rig.tell(Address::Director(DirectorId(0)), LiveGates(vec![GateId(9)]).into());
+        let (arrived, mut packet) = (rig.now - waited, Vec::new());
+        let [own, far] = [1, 2].map(|body| pose(body, SCHEDULE.tick_at(arrived), 8));
+        Up::Sample(own.borrowed()).encode(Seat(0), &mut packet);
+        rig.gate.frontends[0].received(rig.now, arrived, crate::ConnectionId(1), &packet);
+        rig.tell(Address::Gate(GateId(9)), Streamed(far, arrived).into());
+        rig.run(ms(300));
+        assert_eq!([rig.samples(500).len(), rig.relayed().len()], [2 * count, count]);
+    }
+}
+
+/// As over a WebSocket, where it seems to have arrived with the last packet of the stall.
+#[test]
+fn a_sample_that_was_made_early_in_a_stall_is_dropped_though_it_seems_to_have_just_arrived() {
+    for (stall, count) in [(ms(0), 1), (ms(600), 0)] {
+        let mut rig = concert(1);
+        rig.admit([1]);
+        rig.tell(Address::Director(DirectorId(0)), LiveGates(vec![GateId(9)]).into());
+        let sample = pose(1, rig.tick(), 8);
+        rig.starved_until = rig.now + stall;
+        // Without a stall, it has been this long on its way.
+        rig.run(ms(620));
+        rig.say(1, Seat(0), Up::Sample(sample.borrowed()));
+        rig.run(ms(100));
+        assert_eq!(rig.relayed().len(), count);
+    }
+}
+
+#[test]
 fn four_streams_share_evenly_a_budget_that_is_too_low_for_all() {
     let counts = counts_by_body(&audience_of(4, (128, 2), &[120])[0]);
     let (least, most) = (*counts.iter().min().unwrap(), *counts.iter().max().unwrap());
@@ -102,13 +144,13 @@ fn four_streams_share_evenly_a_budget_that_is_too_low_for_all() {
 }
 
 #[test]
-fn only_a_shown_performers_own_timely_sample_goes_anywhere_and_only_one_for_a_tick() {
+fn only_a_performers_own_timely_sample_goes_anywhere_and_only_one_for_a_tick() {
     let mut rig = concert(17);
-    rig.admit([1, 2, 17, 500, 501]);
+    rig.admit([1, 2, 18, 500, 501]);
     rig.tell(Address::Director(DirectorId(0)), LiveGates(vec![rig.id, GateId(9)]).into());
     let now = rig.tick();
     for (player, body, tick) in
-        [(500, 500, now), (500, 1, now), (2, 1, now), (17, 17, now), (1, 1, now - 31), (1, 1, now + 31)]
+        [(500, 500, now), (500, 1, now), (2, 1, now), (18, 18, now), (1, 1, now - 31), (1, 1, now + 31)]
     {
         rig.say(player, Seat(0), Up::Sample(pose(body, tick, 8).borrowed()));
     }

@@ -44,6 +44,8 @@ pub struct ProvisionalView {
     pub in_turn: SpatialIndex,
     /// Those whom everyone is shown, by id.
     pub performers: Vec<Record>,
+    /// All performers, in order.
+    pub may_stream: Vec<BodyId>,
 }
 
 /// Who sent a scene, and of what.
@@ -200,6 +202,8 @@ impl ProvisionalScenes {
             view.in_turn.draw(&[(&in_turn[..count], 0)], deeper, &mut self.scratch);
 
             view.performers.sort_unstable_by_key(Record::body);
+            view.may_stream.clear();
+            view.may_stream.extend(view.performers.iter().map(Record::body));
             view.performers.truncate(MAX_PERFORMERS);
         })
     }

@@ -14,6 +14,7 @@ use quayside_host::priority::Priority;
 use quayside_host::stalls;
 use quayside_wire::Time;
 
+use super::backlog::Backlog;
 use super::mail::{self, Mailbox, Report, Reporter};
 use super::shared::Shared;
 
@@ -36,6 +37,9 @@ struct Queue {
     length: AtomicUsize,
     /// Scenes wake it only once they are so many. Each side writes its number before it reads the other's.
     wakes_at: AtomicUsize,
+    backlog: Backlog,
+    /// Nobody waits for the coder, as the show goes on without the whole crowd.
+    coders_backlog: Backlog,
 }
 
 impl CrowdThreads {
@@ -48,17 +52,19 @@ impl CrowdThreads {
         let queue = Arc::<Queue>::default();
         let indexing =
             Indexing { fed, queue: queue.clone(), frontends: frontends.clone(), to_coder, backend };
+        let coders = queue.clone();
         let threads = [
             spawn("indexer", Priority::Finality, move || indexing.run(&shared))?,
-            spawn("coder", Priority::Players, move || code(&uncoded, &frontends))?,
+            spawn("coder", Priority::Players, move || code(&uncoded, &coders.coders_backlog, &frontends))?,
         ];
         Ok(CrowdThreads { feed, queue, threads })
     }
 
     pub fn feed(&self, feed: impl Iterator<Item = Feed>) -> anyhow::Result<()> {
-        let (Queue { length, wakes_at }, mut is_due) = (&*self.queue, false);
+        let (Queue { length, wakes_at, backlog, .. }, mut is_due) = (&*self.queue, false);
         for feed in feed.filter(|it| !matches!(it, Feed::Scene(..)) || length.load(SeqCst) < MOST_QUEUED) {
             let is_a_scene = matches!(feed, Feed::Scene(..));
+            backlog.add(Instant::now());
             length.fetch_add(1, SeqCst);
             self.feed.send(feed).map_err(|_| anyhow!("the thread that indexed the crowd has ended"))?;
             is_due |= !is_a_scene || length.load(SeqCst) >= wakes_at.load(SeqCst);
@@ -66,7 +72,15 @@ impl CrowdThreads {
         if is_due {
             self.threads[0].thread().unpark();
         }
-        Ok(())
+        let wake = || {
+            self.threads[0].thread().unpark();
+            Ok(())
+        };
+        Ok(backlog.wait("indexer", wake)?)
+    }
+
+    pub fn is_coder_held(&self) -> bool {
+        self.queue.coders_backlog.is_overdue(Instant::now())
     }
 
     pub fn stop(self) -> anyhow::Result<()> {
@@ -113,6 +127,7 @@ impl Indexing {
             stalls::after_rest(from.checked_add(span));
             // It is awake, and will look at the queue before it rests again.
             self.queue.wakes_at.store(usize::MAX, SeqCst);
+            self.queue.backlog.clear();
             let began = now();
             for _ in 0..MOST_QUEUED {
                 match self.fed.try_recv() {
@@ -132,18 +147,22 @@ impl Indexing {
     fn pass_on(&self, indexed: Indexed) -> io::Result<()> {
         match indexed {
             Indexed::ToFrontends(snapshot) => publish(&self.frontends, &Update::Snapshot(snapshot)),
-            Indexed::ToBackend(report) => self.backend.send(Report::Indexer(report)),
-            Indexed::ToCoder(tick) => match self.to_coder.try_send(tick) {
-                Err(mpsc::TrySendError::Disconnected(_)) => Err(io::Error::other("the coder has ended")),
-                _ => Ok(()),
-            },
+            Indexed::ToBackend(report) => self.backend.send(Report::Indexer(report)).map(drop),
+            Indexed::ToCoder(tick) => {
+                self.queue.coders_backlog.add(Instant::now());
+                match self.to_coder.try_send(tick) {
+                    Err(mpsc::TrySendError::Disconnected(_)) => Err(io::Error::other("the coder has ended")),
+                    _ => Ok(()),
+                }
+            }
         }
     }
 }
 
-fn code(uncoded: &Receiver<Uncoded>, frontends: &[Mailbox]) -> io::Result<()> {
+fn code(uncoded: &Receiver<Uncoded>, backlog: &Backlog, frontends: &[Mailbox]) -> io::Result<()> {
     let (mut coder, mut made) = (Coder::default(), Vec::new());
     uncoded.iter().try_for_each(|tick| {
+        backlog.clear();
         stalls::after_rest(None);
         coder.code(tick, |snapshot| made.push(Update::Snapshot(snapshot)));
         stalls::before_rest(false);

@@ -4,14 +4,19 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, fence};
-use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError, TrySendError};
 use std::thread::Thread;
+use std::time::Instant;
 
 use mio::Waker;
 use quayside_gate::{IndexReport, Out, Status, Update, can_join_a_batch};
 use quayside_world::Tick;
 
+use super::backlog::Backlog;
+
 const NO_BATCH: u64 = u64::MAX;
+/// Some seconds of a full house. The backend may be waiting for the sender, so any more are lost, as on the network.
+const MOST_REPORTS: usize = 16_384;
 
 /// To the backend. One channel keeps the order of what was caused by what.
 pub enum Report {
@@ -21,7 +26,7 @@ pub enum Report {
 
 #[derive(Clone)]
 pub struct Reporter {
-    reports: Sender<Report>,
+    reports: SyncSender<Report>,
     waker: Arc<Waker>,
     batch_takes_from: Arc<AtomicU64>,
 }
@@ -33,7 +38,8 @@ pub struct Reports {
 }
 
 pub fn to_backend(waker: Arc<Waker>) -> (Reporter, Reports) {
-    let ((sender, reports), batch_takes_from) = (mpsc::channel(), Arc::new(AtomicU64::new(NO_BATCH)));
+    let ((sender, reports), batch_takes_from) =
+        (mpsc::sync_channel(MOST_REPORTS), Arc::new(AtomicU64::new(NO_BATCH)));
     (
         Reporter { reports: sender, waker, batch_takes_from: batch_takes_from.clone() },
         Reports { reports, batch_takes_from },
@@ -41,18 +47,22 @@ pub fn to_backend(waker: Arc<Waker>) -> (Reporter, Reports) {
 }
 
 impl Reporter {
-    pub fn send(&self, report: Report) -> io::Result<()> {
+    /// Returns whether there was room for it.
+    pub fn send(&self, report: Report) -> io::Result<bool> {
         let (is_news, can_join_up_to) = match &report {
             Report::Frontend { said, .. } => (true, can_join_a_batch(said)),
             Report::Indexer(report) => (report.is_urgent(), None),
         };
         // A backend that has gone has also closed its other channels.
-        let _ = self.reports.send(report);
+        let has_room = !matches!(self.reports.try_send(report), Err(TrySendError::Full(_)));
         // With the fence in `take`: either this sees that the batch has left, or the backend sees the report.
         fence(SeqCst);
         let from = self.batch_takes_from.load(Relaxed);
         let joins = from != NO_BATCH && can_join_up_to >= Some(Tick(from));
-        if is_news && !joins { self.waker.wake() } else { Ok(()) }
+        if is_news && !joins {
+            self.waker.wake()?;
+        }
+        Ok(has_room)
     }
 }
 
@@ -85,6 +95,7 @@ pub struct Mail {
 
 #[derive(Default)]
 struct Signals {
+    backlog: Backlog,
     is_woken: AtomicBool,
     /// Some have come since the mail was last taken.
     has_answers: AtomicBool,
@@ -110,19 +121,21 @@ pub fn to_frontend(waker: Waker) -> (Mail, impl FnOnce(Thread) -> Mailbox) {
     (mail, move |thread| Mailbox { updates: sender, signals, waker, thread })
 }
 
-/// All have their mail before any is woken, as one that is woken may take this thread's core.
+/// All have their mail before any is woken, as one that is woken may take this thread's core. Then waits for any that is far behind.
 pub fn deliver(to: &[Mailbox], mut put: impl FnMut(usize, &Mailbox) -> io::Result<Haste>) -> io::Result<()> {
     let mut hastes = [Haste::None; 1 << u8::BITS];
     for (nth, mailbox) in to.iter().enumerate() {
         hastes[nth] = put(nth, mailbox)?;
     }
-    to.iter().zip(hastes).try_for_each(|(mailbox, haste)| mailbox.wake(haste))
+    to.iter().zip(hastes).try_for_each(|(mailbox, haste)| mailbox.wake(haste))?;
+    to.iter().try_for_each(|mailbox| mailbox.signals.backlog.wait("frontend", || mailbox.wake(Haste::AtOnce)))
 }
 
 impl Mailbox {
     /// Wakes nobody.
     pub fn put(&self, mut updates: impl Iterator<Item = Update>) -> io::Result<Haste> {
         updates.try_fold(Haste::None, |haste, update| {
+            self.signals.backlog.add(Instant::now());
             let own = match () {
                 _ if update.starts_a_round() => Haste::AtOnce,
                 _ if update.has_answers() => Haste::Answers,
@@ -137,7 +150,7 @@ impl Mailbox {
     }
 
     fn wake(&self, haste: Haste) -> io::Result<()> {
-        let Signals { is_woken, has_answers, wants_answers } = &*self.signals;
+        let Signals { is_woken, has_answers, wants_answers, .. } = &*self.signals;
         if haste == Haste::Answers {
             has_answers.store(true, SeqCst);
         }
@@ -166,6 +179,7 @@ impl Mail {
     /// Hands over all that has come. Returns whether more can.
     pub fn take(&self, mut hear: impl FnMut(Update)) -> bool {
         self.signals.is_woken.swap(false, SeqCst);
+        self.signals.backlog.clear();
         self.signals.has_answers.store(false, SeqCst);
         loop {
             match self.updates.try_recv() {

@@ -41,6 +41,8 @@ pub(crate) use self::touch::OUT_OF_TOUCH;
 pub use self::usage::Usage;
 pub use self::vitals::Status;
 use self::vitals::Vitals;
+#[cfg(test)]
+pub(crate) use self::vitals::tests::control_update;
 use crate::api::{FeedRelay, Relay};
 use crate::whereabouts::Whereabouts;
 
@@ -298,6 +300,11 @@ impl Monitor {
 
     pub fn silences(&self) -> MutexGuard<'_, Silences> {
         self.silences.lock().expect("no holder panics")
+    }
+
+    /// Of a thread that the part's loop does not wait for.
+    pub fn note_held_thread(&self, is_held: bool) {
+        self.vitals().has_held_thread = is_held;
     }
 
     pub fn note_leaving(&self) {

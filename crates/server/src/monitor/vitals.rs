@@ -34,7 +34,7 @@ const OWNING_LASTS: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
-    /// Its loop turns.
+    /// Its loop turns, and none of its threads is stuck.
     pub healthy: bool,
     /// It is healthy, has the venue's time, has not been asked to leave, and is neither `unproven` nor `disk_refuses`.
     pub ready: bool,
@@ -170,6 +170,7 @@ pub(crate) struct Vitals {
     pub clocks_apart: [bool; 2],
     /// When the part's loop last turned, and the venue's time then.
     pub turned: Option<(Instant, Option<Time>)>,
+    pub has_held_thread: bool,
     /// For each operator who is about to drain or restart it, when their claim runs out.
     pub claims: VecDeque<Instant>,
     pub claims_until_draining: usize,
@@ -244,7 +245,7 @@ impl Vitals {
 
     pub fn status(&self) -> Status {
         let Some((turned, time)) = self.turned else { return self.status.clone() };
-        let (healthy, now) = (turned.elapsed() < HUNG_AFTER, self.now());
+        let (healthy, now) = (turned.elapsed() < HUNG_AFTER && !self.has_held_thread, self.now());
         let awaited = self.status.tick.and_then(|tick| self.age_of(tick.next(), now));
         let worst = self.lags.iter().map(|&(_, lag)| lag).max();
         let worst = worst.map(|worst| worst.max(awaited.max(self.late_scenes()).unwrap_or_default()));
@@ -301,7 +302,7 @@ impl Vitals {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use quayside_cluster::protocol::control::ClusterState;
     use quayside_cluster::protocol::finality::Checkpoint;
     use quayside_cluster::protocol::message::ControlUpdate;
@@ -310,7 +311,7 @@ mod tests {
 
     use super::*;
 
-    fn control_update(version: u64, schedule: Schedule) -> ControlUpdate {
+    pub fn control_update(version: u64, schedule: Schedule) -> ControlUpdate {
         let cluster_state = ClusterState {
             lineage: Default::default(),
             head: Default::default(),

@@ -58,6 +58,7 @@ use exchange::Exchange;
 use group::{BotGroup, Mailroom};
 use raid::Raid;
 use role::Role;
+pub(crate) use role::id_of_bot;
 pub use routes::Routes;
 use sockets::Sockets;
 use trunks::Trunks;

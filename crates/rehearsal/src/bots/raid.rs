@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use quayside_client::transport::{ConnectionId, Event, Hub, Transport};
-use quayside_wire::{Area, MAX_BATCH, MAX_DATAGRAM, Seat, Ticket, Time, Up};
+use quayside_wire::{Area, MAX_BATCH, MAX_DATAGRAM, Seat, Time, Up};
 
 use super::abuse::FORGED_TICKET;
 use super::role::Role;
@@ -65,7 +65,7 @@ impl<'a> Raid<'a> {
                 dial_every: dial_every(abuse)?,
                 during: *start + cue.at..*start + ends,
                 gate: role.first_gate(gates.len()),
-                ticket: issuer.issue(&Ticket::new(role.player, Area::Anywhere, Time::NEVER)),
+                ticket: issuer.issue(&role.ticket(Area::Anywhere, Time::NEVER)),
                 next_dial: *start + cue.at + role.phase,
                 dials: 0,
             })

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use quayside_wire::{MAX_NAME_BYTES, PlayerId, Profile, TICK};
+use quayside_wire::{Area, MAX_NAME_BYTES, PlayerId, Profile, TICK, Ticket, Time};
 
 use crate::feeding::Feeding;
 use crate::record::mix;
@@ -12,9 +12,18 @@ use crate::scenario::{Crowd, Deed, Line, Link, MAX_INPUTS_PER_S, Scenario};
 /// So many of each crowd decode the whole crowd. The rest are sent it, and throw it away.
 const DECODERS: u32 = 8;
 
+/// Above every signed 64-bit number, where databases' ids end, and above the numbers that other ids are hashed to.
+const BEFORE_FIRST_ID: u64 = 18_000_000_000_000_000_000;
+
+/// What a venue knows a bot by. Scenarios and records number bots from 1, which as ids would be real players'.
+pub fn id_of_bot(bot: PlayerId) -> PlayerId {
+    PlayerId(BEFORE_FIRST_ID + bot.0)
+}
+
 /// All that the seed decides about one player.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Role {
+    /// Its number in the scenario. See [`id_of_bot`].
     pub player: PlayerId,
     /// An index into the scenario's crowds.
     pub crowd: usize,
@@ -52,13 +61,18 @@ impl Role {
             .unwrap_or(Profile { role: crowd.role, ..Profile::default() })
     }
 
-    /// Players of its own crowd, spread evenly over their numbers.
+    /// One that says nothing of it but its id.
+    pub fn ticket(&self, area: Area, expires: Time) -> Ticket {
+        Ticket::new(id_of_bot(self.player), area, expires)
+    }
+
+    /// The ids of players of its own crowd, spread evenly over their numbers.
     pub fn friends(&self, scenario: &Scenario) -> Vec<PlayerId> {
         let first = 1 + scenario.crowds[..self.crowd].iter().map(|crowd| u64::from(crowd.count)).sum::<u64>();
         let crowd = &scenario.crowds[self.crowd];
         let (count, friends) = (u64::from(crowd.count), u64::from(crowd.friends.min(crowd.count - 1)));
         let friend = |nth| PlayerId(first + (self.player.0 - first + nth * count / (friends + 1)) % count);
-        (1..=friends).map(friend).collect()
+        (1..=friends).map(friend).map(id_of_bot).collect()
     }
 
     pub fn may_abuse(&self, scenario: &Scenario) -> bool {
@@ -165,6 +179,17 @@ fn normal(rng: &mut Rng) -> f64 {
 mod tests {
     use super::*;
     use crate::bots::tests::scenario;
+
+    #[test]
+    fn no_bot_has_an_id_that_a_database_could_give_a_real_player() {
+        let scenario = scenario("count = 20\nspawn = 'pit'\nfriends = 2");
+        let (roles, numbering) = (deal(&scenario), quayside_wire::Numbering::new(b"secret", []));
+        let ids = Vec::from_iter(roles.iter().map(|role| role.ticket(Area::Anywhere, Time::NEVER).player));
+        assert!(
+            ids.iter().all(|&id| i64::try_from(id.0).is_err() && numbering.number_of(&id.id(None)) == id)
+        );
+        assert_eq!(roles[0].friends(&scenario), [ids[6], ids[13]]);
+    }
 
     #[test]
     fn the_connected_are_a_fair_sample_and_the_fed_play_the_same_script() {

@@ -11,6 +11,7 @@ use quayside_world::{BodyId, Tick};
 
 use super::Evidence;
 use super::walk::{Calendar, Walk};
+use crate::bots::id_of_bot;
 use crate::report::Violations;
 
 /// After a ban's tick, its body has to have gone within this many.
@@ -47,7 +48,7 @@ impl LoggedBans {
             let due = evidence.manifest.start + at;
             let logged = self
                 .banned
-                .get(&player)
+                .get(&id_of_bot(player))
                 .map_or(evidence.manifest.end, |&(tick, _)| calendar.start_of(tick) + SEAL_EVENTS_AFTER);
             let served = evidence.record.show.served_after_ban.get(&player).copied().unwrap_or(due);
             due..due.max(logged).max(served)

@@ -10,6 +10,7 @@ use quayside_server::api::cues::NewCue;
 use quayside_store::feed::record::Record;
 use quayside_wire::{PlayerId, Time};
 
+use crate::bots::id_of_bot;
 use crate::scenario::{Call, Request, Scenario};
 
 /// Threads for one call of the scenario, which may ban many.
@@ -79,7 +80,7 @@ fn moment(topic: &str, data: &str) -> ApiRequest {
 }
 
 fn ban(player: PlayerId) -> ApiRequest {
-    ("PUT", format!("bans/{}", player.0), String::new())
+    ("PUT", format!("bans/{}", id_of_bot(player).0), String::new())
 }
 
 /// A ban is no less wanted for being late, so an operator would try until the venue is back.

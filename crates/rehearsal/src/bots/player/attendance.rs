@@ -11,6 +11,7 @@ use super::dialling::SERVED_WITHIN;
 use super::{Player, uptime};
 use crate::bots::Performance;
 use crate::bots::group::GroupState;
+use crate::bots::id_of_bot;
 use crate::bots::role::Role;
 use crate::bots::switchboard::Switchboard;
 use crate::bots::watch::{Watch, Witness};
@@ -199,7 +200,7 @@ impl Player {
         if self.attendance.last_body.replace(welcome.body) == Some(welcome.body) {
             return;
         }
-        // The record goes by ids, as the log does. A welcome has the player's public number.
+        // The record goes by the scenario's numbers. A welcome has the player's public number.
         let welcome = &Welcome { player: self.attendance.player, ..*welcome };
         if let Some(old) =
             self.witness.as_ref().filter(|it| it.input_tracker.honest && self.attendance.leaving.is_some())
@@ -275,8 +276,11 @@ impl Player {
                     self.close_life(now, self.attendance.leaving.is_some(), watch);
                 }
                 if reason == Reason::Banned {
-                    let ticket =
-                        Ticket::new(self.attendance.player, Area::Anywhere, now + Duration::from_secs(3600));
+                    let ticket = Ticket::new(
+                        id_of_bot(self.attendance.player),
+                        Area::Anywhere,
+                        now + Duration::from_secs(3600),
+                    );
                     self.session.renew_ticket(&group_state.performance.issuer.issue(&ticket));
                 }
                 self.go_outside(if now < group_state.end { now + REJOIN_AFTER } else { Time::NEVER }, board);

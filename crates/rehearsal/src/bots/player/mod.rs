@@ -122,7 +122,7 @@ impl Player {
             may_find: quayside_wire::MayFind::Listed(friends.iter().map(|it| it.id(None)).collect()),
             priority: crowd.priority,
             profile: role.profile(&performance.scenario),
-            ..Ticket::new(role.player, area, expires)
+            ..role.ticket(area, expires)
         };
         // Two runs of one scenario against one venue are different sessions.
         let id = SessionId(mix(role.seed ^ performance.start.0));

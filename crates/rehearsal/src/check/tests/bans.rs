@@ -18,7 +18,11 @@ fn show(lost: usize, body: Option<BodyId>) -> Show {
         id: CallId(number),
         tick: Tick(91),
         by: "operator".into(),
-        action: Action::Ban { player: PlayerId(number), reason: String::new(), message: String::new() },
+        action: Action::Ban {
+            player: crate::bots::id_of_bot(PlayerId(number)),
+            reason: String::new(),
+            message: String::new(),
+        },
         body,
         name: String::new(),
         cue: None,

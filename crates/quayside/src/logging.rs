@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use tracing_subscriber::EnvFilter;
 
+/// The libraries that read strangers' packets are silent, or anyone could fill the disk with their warnings.
+const USUAL_FILTER: &str = "warn,quayside=info,raft_engine=error,quinn_proto=off,rustls=off,tungstenite=off";
 const MOST_LINES_WAITING: usize = 2048;
 const FLUSH_WITHIN: Duration = Duration::from_secs(1);
 
@@ -42,8 +44,7 @@ impl Write for Stderr {
 }
 
 pub fn start() {
-    let filter = EnvFilter::try_from_default_env()
-        .unwrap_or_else(|_| EnvFilter::new("warn,quayside=info,raft_engine=error"));
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new(USUAL_FILTER));
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| Stderr);
     // JSON gains lines that a collector can read. Off, because people read them most. Turn it on where logs
     // are collected. No gain was measured, and the journal has no page on it.
@@ -84,5 +85,21 @@ pub fn flush() {
     let (marker, written) = mpsc::sync_channel(0);
     if QUEUE.get().is_some_and(|queue| queue.try_send(Item::Marker(marker)).is_ok()) {
         let _ = written.recv_timeout(FLUSH_WITHIN);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tracing::Level;
+    use tracing_subscriber::filter::Targets;
+
+    #[test]
+    fn a_strangers_packet_writes_no_line() {
+        let filter: Targets = super::USUAL_FILTER.parse().unwrap();
+        let is_logged = |target| filter.would_enable(target, &Level::WARN);
+        assert_eq!(
+            ["quinn_proto::connection", "rustls::conn", "quayside_server"].map(is_logged),
+            [false, false, true]
+        );
     }
 }

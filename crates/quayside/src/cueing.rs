@@ -106,7 +106,7 @@ fn describe(Programme { tick, cues, set_list }: Programme) -> String {
         let [from, to] = [cue.tick, cue.ends].map(|at| (at as f64 - tick as f64) / TICKS_PER_SECOND as f64);
         let to = if to > A_YEAR_S { "on".into() } else { format!("to {to:+.1} s") };
         // Performers write these too, so nothing in them may reach the terminal as it is.
-        let printable = |text: &str| text.replace(char::is_control, " ");
+        let printable = |text: &str| text.replace(quayside_wire::can_rewrite_a_screen, " ");
         lines.push(format!(
             "{:6}  from {from:+.1} s {to}  {}  {}",
             cue.number,

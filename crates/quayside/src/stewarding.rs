@@ -148,7 +148,7 @@ pub fn describe(Record { tick, by, action, player, body, name, refused, .. }: &R
         None => String::new(),
     };
     let named = if name.is_empty() { String::new() } else { format!(" [named {name:?}]") };
-    format!("tick {tick}  {by}: {action}{outcome}{named}")
+    format!("tick {tick}  {by}: {action}{outcome}{named}").replace(quayside_wire::can_rewrite_a_screen, " ")
 }
 
 fn list(records: &[Record], if_none: &str) -> String {
@@ -193,6 +193,12 @@ fn escaped(text: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_bans_reason_cannot_turn_the_text_on_a_terminal_round() {
+        let record = json!({ "id": "1", "tick": 1, "by": "ada", "action": "ban 7: a\u{202e}b", "kind": "ban", "name": "" });
+        assert!(describe(&serde_json::from_value(record).unwrap()).ends_with("ban 7: a b"));
+    }
 
     #[test]
     fn a_search_that_may_have_been_cut_short_says_so() {

@@ -110,7 +110,11 @@ pub fn seal(wasm: &[u8], outline: &Outline) -> Result<Vec<u8>, Unfit> {
     at_most("bytes of code and constants", wasm.len(), MAX_MODULE_BYTES)?;
     let types = Validator::new_with_features(FEATURES).validate_all(wasm);
     let types = types.map_err(|error| outline.blame_at(error.offset(), error.into()))?;
-    Parts::of(wasm, outline, types)?.sealed()
+    let sealed = Parts::of(wasm, outline, types)?.sealed()?;
+    // No host can compile these. A table of them that nothing uses has been left out by now.
+    Validator::new_with_features(WasmFeatures::WASM2.difference(WasmFeatures::GC_TYPES))
+        .validate_all(&sealed)?;
+    Ok(sealed)
 }
 
 pub fn at_most(of: &'static str, found: usize, most: usize) -> Result<(), Unfit> {

@@ -68,7 +68,8 @@ impl Monitors {
         operator_token: &str,
         path: &str,
     ) -> anyhow::Result<()> {
-        let challenge = || anyhow::Ok(String::from_utf8(self.ask(part, "", "GET /challenge")?)?);
+        let viewer = quayside_host::keys::access::viewer_token(operator_token);
+        let challenge = || anyhow::Ok(String::from_utf8(self.ask(part, &viewer, "GET /challenge")?)?);
         let mut current = challenge()?;
         for _ in 0..MOST_RACES {
             let signature = SignedCall { part, challenge: current.trim(), path }.sign(operator_token);

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use quayside_cluster::Address;
+use quayside_cluster::protocol::control::{Admission, ClusterState};
 use quayside_cluster::repair::Report;
 use quayside_host::http::{self, Reply, Request, Route};
 use quayside_host::keys::access::{SignedCall, Verifier};
@@ -73,6 +74,7 @@ impl Route for Routes {
                 let report = Report { is_trusted, is_stuck: status.disk_refuses, ..told.report };
                 Reply::json(&Whereabouts { is_ready: status.ready, report, silent, covers, airs, ..told })
             }
+            "/challenge" if !self.is_allowed(request) => Reply::text(401, NOT_THE_OPERATOR),
             "/challenge" => Reply::text(200, &self.challenge.lock().expect("no holder panics").to_string()),
             path if path.starts_with(api::PREFIX) => match &self.api {
                 Some(api) => return api.answer(request),
@@ -189,7 +191,7 @@ fn tell(request: &Request, monitor: &Monitor) -> Reply {
             let after = request.parameter("after").and_then(|micros| micros.parse().ok());
             packed(monitor.status_report(Time(after.unwrap_or(0))))
         }
-        "/notice" => packed(monitor.with_console_cache(|console_cache| console_cache.cluster_state.clone())),
+        "/notice" => packed(monitor.with_console_cache(|it| it.cluster_state.clone()).map(without_secrets)),
         "/surveys" => packed(monitor.with_console_cache(|console_cache| console_cache.surveys())),
         "/deposits" => packed(monitor.with_console_cache(|console_cache| console_cache.checkpoint_parts())),
         "/link" => {
@@ -198,6 +200,14 @@ fn tell(request: &Request, monitor: &Monitor) -> Reply {
         }
         _ => Reply::text(404, "get /healthz, /readyz, /metrics or /status, or post to /drain or /leave"),
     }
+}
+
+/// The world's key tells players' ids from their numbers, and can never be replaced. No token reads it.
+fn without_secrets(state: Arc<ClusterState>) -> ClusterState {
+    let state = Arc::unwrap_or_clone(state);
+    // Every field is named, so that whoever adds one decides whether a viewer may have it.
+    let Admission { sanctions, ticket_keys, numbering: _ } = state.admission;
+    ClusterState { admission: Admission { sanctions, ticket_keys, numbering: None }, ..state }
 }
 
 /// For the console, which is the same build.
@@ -213,6 +223,25 @@ mod tests {
 
     use super::*;
     use crate::monitor::Calls;
+
+    #[test]
+    fn no_page_of_a_monitor_has_the_worlds_key() {
+        let poll = mio::Poll::new().unwrap();
+        let waker = Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
+        let monitor =
+            Monitor::new("gate-0".parse().unwrap(), Calls { queue: mpsc::sync_channel(1).0, waker });
+        let numbering = quayside_wire::Numbering::new(b"secret", []);
+        let mut update =
+            crate::monitor::control_update(1, quayside_wire::Schedule { tick: Tick(1), starts: Time(1) });
+        Arc::make_mut(update.cluster_state.as_mut().unwrap()).admission.numbering = Some(numbering);
+        monitor.overhear("gate-1".parse().unwrap(), &update.into());
+        let key = &postcard::to_stdvec(&numbering).unwrap()[..16];
+        for path in ["/notice", "/status", "/metrics", "/diary", "/surveys", "/deposits", "/link"] {
+            let reply = tell(&Request { path: path.into(), ..Request::default() }, &monitor);
+            assert!(reply.status == 200 && (path != "/notice" || reply.body.len() > 100), "{path}");
+            assert!(!reply.body.windows(16).any(|it| it == key), "{path} has the key");
+        }
+    }
 
     #[test]
     fn nothing_that_a_part_is_sent_lets_it_make_a_call() {
@@ -243,6 +272,7 @@ mod tests {
         for scheme in ["bearer", "BEARER", "Bearer "] {
             assert_eq!(ask(&director, "GET", "/status", &viewer.replace("Bearer", scheme)), 200);
         }
+        assert_eq!([&*viewer, "Bearer wrong"].map(|it| ask(&gate, "GET", "/challenge", it)), [200, 401]);
         assert_eq!(ask(&director, "POST", "/leave", &viewer), 401);
         assert_eq!(ask(&director, "GET", "/leave", &viewer), 404);
         assert_eq!(ask(&gate, "POST", "/leave", &format!("Bearer {}", api_pass("secret"))), 401);

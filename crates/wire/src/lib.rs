@@ -48,7 +48,7 @@ pub use frame::{
 pub use login::{BadId, LoginId, MAX_ID_BYTES, Numbering};
 pub use missed::Missed;
 pub use packet::{Envelope, HEADER_BYTES, MAX_BATCH, MAX_DATAGRAM, Seat, VERSION, envelopes};
-pub use profile::{BadProfile, MAX_LOOK_BYTES, MAX_NAME_BYTES, Profile};
+pub use profile::{BadProfile, MAX_LOOK_BYTES, MAX_NAME_BYTES, Profile, can_rewrite_a_screen};
 pub use queue::{HANG_UP_FROM, Standing, Stub};
 pub use stream::{CannotStream, MAX_SAMPLE_BYTES, Sample};
 pub use ticket::{

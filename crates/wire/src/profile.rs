@@ -41,19 +41,23 @@ pub enum BadProfile {
     UnknownRole,
 }
 
+/// What others write ends up in operators' terminals, where these could change what is shown.
+pub fn can_rewrite_a_screen(it: char) -> bool {
+    it.is_control() || matches!(it, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
 impl Profile {
     pub fn access(&self) -> Access {
         Access::new(self.role, self.passes)
     }
 
     pub fn new(role: PlayerRole, name: &str, look: &str) -> Result<Profile, BadProfile> {
-        // Names end up in operators' terminals, where these could rewrite what is on the screen.
-        let is_control =
-            |it: char| it.is_control() || matches!(it, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
         match () {
             () if name.len() > MAX_NAME_BYTES => Err(BadProfile::LongName),
             () if look.len() > MAX_LOOK_BYTES => Err(BadProfile::LongLook),
-            () if name.chars().chain(look.chars()).any(is_control) => Err(BadProfile::ControlCharacter),
+            () if name.chars().chain(look.chars()).any(can_rewrite_a_screen) => {
+                Err(BadProfile::ControlCharacter)
+            }
             () => Ok(Profile { role, name: name.into(), look: look.into(), ..Profile::default() }),
         }
     }

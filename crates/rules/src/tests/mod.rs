@@ -160,6 +160,7 @@ fn a_module_that_is_malformed_large_impure_or_slow_is_refused_with_the_reason() 
         ),
         (wasm("", r#"(import "env" "now" (func))"#), "imports `env.now`"),
         (wasm("(drop (f32.const 1))", ""), "integers"),
+        (wasm("(drop (block (result externref) (unreachable)))", ""), "integers"),
         (wasm("(call $mine)", ""), "calls itself"),
         (wasm("", "(start $mine)"), "start function"),
         (wasm("(drop (memory.grow (i32.const 1)))", ""), "allocates"),

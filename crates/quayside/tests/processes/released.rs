@@ -1,5 +1,5 @@
-//! The worlds of releases d39c311a and e473556d open whole, in each of the three ways. `fixtures/make-world.mjs` says what
-//! is in them. That of d39c311a has no rules and no text ids.
+//! The worlds of releases d39c311a, e473556d and af424dcd open whole, in each of the three ways. `fixtures/make-world.mjs`
+//! says what is in them. That of d39c311a has no rules and no text ids.
 
 use std::fs;
 use std::path::Path;
@@ -46,6 +46,13 @@ const E473556D: Released = Released {
     players: 65,
     bans: 4,
     body_of_player_38: BodyId(36),
+};
+const AF424DCD: Released = Released {
+    commit: "af424dcd",
+    last_stored: Tick(103_688_460),
+    players: 65,
+    bans: 4,
+    body_of_player_38: BodyId(27),
 };
 
 /// Its bytes in an exact state.
@@ -98,9 +105,12 @@ fn assert_opens_as(world: &Released, theirs: &Path, ours: &Path, old: &Path) -> 
     for (_, bodies) in &mut expected.1 {
         *bodies = Vec::from_iter(bodies.iter().copied().map(with_its_trail)).into();
     }
-    // Neither release kept memos for players. From now on they are kept, if the world has rules.
+    // The releases before af424dcd kept no memos for players. From now on they are kept, if the world has rules.
     let mut ours = seen(ours);
-    assert_eq!(std::mem::take(&mut ours.3.memos).loaded().is_some(), ended.show().state.is_some());
+    assert_eq!(ours.3.memos.loaded().is_some(), ended.show().state.is_some());
+    if expected.3.memos.loaded().is_none() {
+        ours.3.memos = Default::default();
+    }
     assert_eq!(ours, expected);
     ended.world().digest()
 }
@@ -235,4 +245,19 @@ fn a_world_of_e473556d_is_upgraded_whole() {
 #[test]
 fn a_world_of_e473556d_is_restored_whole() {
     assert_is_restored_whole(&E473556D);
+}
+
+#[test]
+fn a_world_of_af424dcd_replays_to_its_own_digest() {
+    assert_replays_to_its_own_digest(&AF424DCD);
+}
+
+#[test]
+fn a_world_of_af424dcd_is_upgraded_whole() {
+    assert_is_upgraded_whole(&AF424DCD);
+}
+
+#[test]
+fn a_world_of_af424dcd_is_restored_whole() {
+    assert_is_restored_whole(&AF424DCD);
 }

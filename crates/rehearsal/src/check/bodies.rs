@@ -6,15 +6,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use quayside_cluster::Address;
-use quayside_cluster::protocol::address::Group;
-use quayside_cluster::timeouts::{LAPSE_AFTER, REPORT_HEARD_EVERY};
 use quayside_wire::{INPUT_WINDOW, PlayerId, TICK, Time};
 use quayside_world::{BodyId, Tick};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Evidence;
 use super::faults::{Troubles, struck};
-use super::waits::Waits;
 use super::waivers::{Spans, Subject, failures, felt_for, waived};
 use super::walk::{Frame, Walk};
 use crate::manifest::Strike;
@@ -27,8 +24,6 @@ const INTENT_ENDS_WITHIN: Duration = Duration::from_secs(2);
 const IN_FLIGHT: Duration = INPUT_WINDOW.saturating_add(TICK);
 /// From a gate's hearing of a join, or a leave, to its tick.
 const DOOR_TAKES: Duration = Duration::from_secs(2);
-/// A client that has nothing to say sends a packet this often.
-const KEEPALIVE: Duration = Duration::from_millis(500);
 
 /// Follows the replay for intents that outlast their players, and for those that the venue ended.
 pub struct IntentWatch {
@@ -76,14 +71,14 @@ impl IntentWatch {
 }
 
 pub fn verdict(evidence: &Evidence, walk: &Walk, troubles: &Troubles) -> Violations {
-    let (mut violations, waits) = (Violations::default(), Waits::new(evidence));
+    let mut violations = Violations::default();
     stays(evidence, walk, &mut violations);
     one_at_a_time(evidence, walk, &mut violations);
     // Without the bots' record, every body would look like one that nobody asked for.
     if !evidence.record.parts.is_empty() {
-        unasked(evidence, walk, &waits, &mut violations);
+        unasked(evidence, walk, &mut violations);
     }
-    intents(evidence, walk, troubles, &waits, &mut violations);
+    intents(evidence, walk, troubles, &mut violations);
     violations
 }
 
@@ -144,7 +139,7 @@ fn one_at_a_time(evidence: &Evidence, walk: &Walk, violations: &mut Violations) 
 }
 
 /// A body of which no player heard must be that of one who asked, and stopped listening before the answer.
-fn unasked(evidence: &Evidence, walk: &Walk, waits: &Waits, violations: &mut Violations) {
+fn unasked(evidence: &Evidence, walk: &Walk, violations: &mut Violations) {
     let known = FxHashSet::from_iter(evidence.record.lives.iter().map(|life| life.body));
     let strays = walk.ownership.stays.iter().filter(|(body, _)| !known.contains(body));
     let mut strays = Vec::from_iter(strays.map(|(&body, &(joined, _))| (joined, body)));
@@ -153,14 +148,8 @@ fn unasked(evidence: &Evidence, walk: &Walk, waits: &Waits, violations: &mut Vio
     abandoned.sort_by_key(|join| join.end);
     for (joined, body) in strays {
         let at = walk.calendar.start_of(joined);
-        let asked_within = |takes: &dyn Fn(Time) -> Duration| {
-            abandoned.iter().position(|join| join.start < at + IN_FLIGHT && at < join.end + takes(join.end))
-        };
-        let held_up = |from| DOOR_TAKES + waits.on_the_way_to_the_log(&[Group::Control], &(from..at));
-        match asked_within(&|_| DOOR_TAKES).or_else(|| asked_within(&held_up)) {
-            Some(nth) => violations.note(4, (at >= abandoned.remove(nth).end + DOOR_TAKES).into(), || {
-                format!("body {body} joined in tick {joined}, over 2 s after its player had given up")
-            }),
+        match abandoned.iter().position(|join| join.start < at + IN_FLIGHT && at < join.end + DOOR_TAKES) {
+            Some(nth) => drop(abandoned.remove(nth)),
             None => violations.note(6, 1, || {
                 format!(
                     "body {body} joined in tick {joined} ({:.1} s), and nobody had asked for it",
@@ -248,44 +237,16 @@ pub fn mistimed_intents(evidence: &Evidence, walk: &Walk, troubles: &Troubles) -
     outlasted.chain(ended.iter().map(|&(at, _)| at)).collect()
 }
 
-/// The one that ends this body's intents. If a stop may have changed their number, it can be any.
-fn shards_of(evidence: &Evidence, body: BodyId) -> Vec<Group> {
-    let group = |part: &Address| match *part {
-        Address::Log(group @ Group::Shard(_), _) => Some(group),
-        _ => None,
-    };
-    if evidence.manifest.stops.is_empty() {
-        vec![Group::Shard(evidence.layout.shard_of(body))]
-    } else {
-        evidence.events.keys().filter_map(group).collect()
-    }
-}
-
-/// Where the venue was slow or recovering, that is a missed deadline and no wrong answer. A guard counts those. If no tick
-/// shows it, but the parts have recorded waits that account for the whole error, it breaks P4 in place of P6.
-fn intents(
-    evidence: &Evidence,
-    walk: &Walk,
-    troubles: &Troubles,
-    waits: &Waits,
-    violations: &mut Violations,
-) {
+/// Where the venue was slow or recovering, that is a missed deadline and no wrong answer. A guard counts those.
+fn intents(evidence: &Evidence, walk: &Walk, troubles: &Troubles, violations: &mut Violations) {
     let slow = Spans::from_iter(troubles.slow_spells());
     let recovering = waived(evidence, troubles, Subject::AcceptingInputs);
     for &(Range { start: at, end }, body) in &walk.intents.outlasted {
-        let shards = shards_of(evidence, body);
-        // The tick of its deadline is open until then. Each new leader waits for a report, and a lapse has time to spare for one.
-        let elections = waits.elections_after_waits(&shards, &(at - IN_FLIGHT..at + IN_FLIGHT));
-        let held_up = waits.on_the_way_to_the_log(&shards, &(at - INTENT_ENDS_WITHIN..at + IN_FLIGHT))
-            + REPORT_HEARD_EVERY * elections.saturating_sub(1);
-        let promise = if end.since(at) <= held_up { 4 } else { 6 };
-        violations.note(promise, (!recovering.touch(&before(at)) && !slow.touch(&before(at))).into(), || {
+        violations.note(6, (!recovering.touch(&before(at)) && !slow.touch(&before(at))).into(), || {
             format!(
-                "body {body} still tried to move at {:.1} s, 2 s after its player's last packet, and for {} ms more; \
-                 word of them can have been held up for {} ms",
+                "body {body} still tried to move at {:.1} s, 2 s after its player's last packet, and for {} ms more",
                 evidence.seconds(at),
                 end.since(at).as_millis(),
-                held_up.as_millis()
             )
         });
     }
@@ -293,24 +254,12 @@ fn intents(
     let stalls = long_sendings(evidence, walk).map(|(span, _)| span);
     let stalls = Spans::from_iter(stalls.chain(super::fed::stalls(evidence)));
     for (at, body) in ended_while_heard(evidence, walk, troubles) {
-        let span = at - Silence::LEAST..at + IN_FLIGHT;
-        let held_up = waits.on_the_way_to_the_log(&shards_of(evidence, body), &span);
-        // A longer gap between two packets would be in the record, as a silence.
-        let gap = (KEEPALIVE + waits.of_bots(&span)).min(Silence::LEAST);
-        let seemed_silent = gap + REPORT_HEARD_EVERY + held_up >= LAPSE_AFTER;
-        // Nothing else tells of a gate that stood still after the script, or of a feeder that did. That is lateness, and no wrong answer.
-        let promise = if stalls.touch(&before(at)) || seemed_silent { 4 } else { 6 };
-        violations.note(
-            promise,
-            (!slow.touch(&before(at)) && !gate_troubles.touch(&before(at))).into(),
-            || {
-                format!(
-                    "the intent of body {body} was ended at {:.1} s, while its player was heard; word of them can have \
-                     been held up for {} ms",
-                    evidence.seconds(at),
-                    held_up.as_millis()
-                )
-            },
-        );
+        // Nothing else tells of a gate that stood still for a whole silence after the script, or of a feeder that did.
+        let promise = if stalls.touch(&before(at)) { 4 } else { 6 };
+        let is_untold = !slow.touch(&before(at)) && !gate_troubles.touch(&before(at));
+        violations.note(promise, is_untold.into(), || {
+            let at = evidence.seconds(at);
+            format!("the intent of body {body} was ended at {at:.1} s, while its player was heard")
+        });
     }
 }

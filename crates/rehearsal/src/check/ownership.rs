@@ -12,6 +12,7 @@ use quayside_cluster::protocol::assignment::Assignment;
 use quayside_cluster::protocol::finality::FullCheckpoint;
 use quayside_cluster::protocol::ids::{LotId, PlanId};
 use quayside_cluster::protocol::tick_events::TickEvents;
+use quayside_wire::PlayerId;
 use quayside_world::{BodyId, MemberHash, PlayerRole, Tick};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -39,6 +40,10 @@ pub struct Ownership {
     /// How many there were after each tick, and after each performer's join.
     headcounts: Vec<(Tick, usize)>,
     performers: Vec<(BodyId, usize)>,
+    /// Who has had a body. They may hold a place for their next.
+    players: FxHashSet<PlayerId>,
+    /// The most bodies after any fan's first join, apart from the performers of that tick.
+    most_after_a_new_fan: usize,
     pub most_owners: usize,
     violations: Violations,
 }
@@ -61,12 +66,14 @@ impl Ownership {
     }
 
     /// The most bodies in any tick, apart from performers who came in by the stage door of a full house.
+    /// They do count against a fan who comes after them.
     pub fn most_under(&self, capacity: usize) -> usize {
         let extras = self.performers.iter().filter(|it| it.1 > capacity).map(|(body, _)| self.stays[body]);
         let extras_in = |tick| {
             extras.clone().filter(|&(joined, left)| joined <= tick && left.is_none_or(|it| tick < it)).count()
         };
-        self.headcounts.iter().map(|&(tick, bodies)| bodies - extras_in(tick)).max().unwrap_or(0)
+        let counts = self.headcounts.iter().map(|&(tick, bodies)| bodies - extras_in(tick));
+        counts.fold(self.most_after_a_new_fan, usize::max)
     }
 
     /// Takes the next tick's events, and the number of bodies that the replay has after them.
@@ -101,6 +108,15 @@ impl Ownership {
         self.most_bodies = self.most_bodies.max(replayed);
         self.headcounts.push((tick, replayed));
         let performers = tick_events.joins.iter().filter(|join| join.role == PlayerRole::Performer);
+        let joiners = tick_events.joins.iter().zip(&tick_events.players);
+        if joiners
+            .filter(|&(join, &player)| self.players.insert(player) && join.role == PlayerRole::Fan)
+            .count()
+            > 0
+        {
+            let bodies = replayed.saturating_sub(performers.clone().count());
+            self.most_after_a_new_fan = self.most_after_a_new_fan.max(bodies);
+        }
         self.performers.extend(performers.map(|join| (join.body, replayed)));
         self.plans.push((
             tick_events.plan,
@@ -176,5 +192,33 @@ impl Ownership {
             violations.note(6, 1, || format!("tick {tick} became final, but nobody stepped {lot:?}"));
         }
         violations
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_cluster::protocol::tick_events::Join;
+    use quayside_world::Place;
+
+    use super::*;
+
+    /// In each tick so many bodies are left, after a player has joined in a role.
+    fn most_under_two(ticks: &[(u64, PlayerRole, usize)]) -> usize {
+        let mut ownership = Ownership::default();
+        for (nth, &(player, role, bodies)) in (1..).zip(ticks) {
+            let join = Join { body: BodyId(nth), place: Place::default(), elevation: 0, lot: LotId(0), role };
+            let (tick, players) = (Tick(nth.into()), vec![PlayerId(player)]);
+            ownership
+                .follow(&TickEvents { tick, joins: vec![join], players, ..TickEvents::default() }, bodies);
+        }
+        ownership.most_under(2)
+    }
+
+    #[test]
+    fn a_performer_who_came_by_the_stage_door_takes_the_place_that_a_fan_leaves() {
+        let full = [(1, PlayerRole::Fan, 1), (2, PlayerRole::Fan, 2), (3, PlayerRole::Performer, 3)];
+        assert_eq!(most_under_two(&full), 2);
+        assert_eq!(most_under_two(&[&full[..], &[(4, PlayerRole::Fan, 3)]].concat()), 3);
+        assert_eq!(most_under_two(&[&full[..], &[(2, PlayerRole::Fan, 3)]].concat()), 2);
     }
 }

@@ -23,8 +23,8 @@ use crate::record::{BreachKind, Exact, Outcome};
 use crate::report::{Cluster, LateTick, Report, Run, Series, SlowTick, Spread, Stage, Verdict, Violations};
 
 const WORST_TICKS: usize = 8;
-/// A process that is killed takes its last events with it.
-const UNWRITTEN: Duration = Duration::from_millis(200);
+/// A process that is killed takes its last events with it: those of at least the first span, and at most the second.
+const UNWRITTEN: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(1)];
 const CLOCKS_AGREE_MS: f64 = 5.0;
 
 pub fn report(evidence: &Evidence) -> Report {
@@ -67,8 +67,8 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
         cluster,
         inputs: players::inputs(evidence),
         ticks: troubles.ticks(&mut violations),
-        finality_ms: measured.iter().map(Passage::lag_ms).collect(),
-        last_gate_ms: measured.iter().map(|passage| millis(passage.due, passage.last_gate)).collect(),
+        finality_ms: passages.iter().map(Passage::lag_ms).collect(),
+        last_gate_ms: passages.iter().map(|passage| millis(passage.due, passage.last_gate)).collect(),
         last_player_ms: measured.iter().filter_map(Passage::sent_ms).collect(),
         ack_extra_ms: (&bots.ack_extra_ms).into(),
         provisional_age_ms: (&bots.provisional_age_ms).into(),
@@ -160,7 +160,11 @@ fn unwritten(evidence: &Evidence) -> Vec<(Option<Address>, Range<Time>)> {
         // On a slow disk it takes more of them, and its record shows how many.
         let events = part.filter(is_a_node).and_then(|node| evidence.events.get(&node)).into_iter().flatten();
         let written = events.map(|it| it.at).filter(|&at| at < end).max();
-        (part, written.unwrap_or(end).min(end - UNWRITTEN)..end + Duration::from_micros(1))
+        (
+            part,
+            written.unwrap_or(end).clamp(end - UNWRITTEN[1], end - UNWRITTEN[0])
+                ..end + Duration::from_micros(1),
+        )
     });
     let holes = evidence.holes.iter().filter(|(part, _)| is_a_node(part)).flat_map(|(&node, holes)| {
         holes.iter().map(move |hole| (Some(node), hole.span.start..hole.span.end + Duration::from_micros(1)))

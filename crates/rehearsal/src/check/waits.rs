@@ -1,14 +1,11 @@
 //! Who was short of time when a tick was late, or a guard was missed: a server's machine, the bots', both or neither.
 //!
-//! It excuses nothing. It tells where to look: at the machines, at the rehearsal, or else at the venue's own work. And it tells a
-//! deadline of P6 that was missed for want of time from a wrong answer.
+//! It excuses nothing. It tells where to look: at the machines, at the rehearsal, or else at the venue's own work.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use quayside_cluster::protocol::address::Group;
-use quayside_cluster::timeouts::{LEASE, QUORUM_PATIENCE};
 use quayside_cluster::{Address, Event};
 use quayside_wire::{INPUT_WINDOW, TICK, Time};
 
@@ -27,21 +24,17 @@ pub struct Waits<'a> {
     threads: BTreeMap<(Address, &'a str), Vec<Range<Time>>>,
     /// The sim nodes that stepped anything. No tick waits for a spare.
     steppers: BTreeSet<Address>,
-    /// When a replica took the lead of its group.
-    elections: Vec<(Group, Time)>,
 }
 
 impl<'a> Waits<'a> {
     pub fn new(evidence: &'a Evidence) -> Waits<'a> {
-        let mut waits =
-            Waits { evidence, threads: BTreeMap::new(), steppers: BTreeSet::new(), elections: Vec::new() };
+        let mut waits = Waits { evidence, threads: BTreeMap::new(), steppers: BTreeSet::new() };
         for (part, at, event) in evidence.all_events() {
             match event {
                 Event::KeptWaiting { thread, ago, lost } => {
                     waits.threads.entry((part, thread)).or_default().push(at - *ago - *lost..at - *ago)
                 }
                 Event::Stepped { .. } => _ = waits.steppers.insert(part),
-                Event::Leads(true) => waits.elections.extend(group_of(part).map(|group| (group, at))),
                 _ => {}
             }
         }
@@ -84,39 +77,6 @@ impl<'a> Waits<'a> {
         side(self.worst(&spans, |part| self.has_work(part)), bots_wait_ms(&bots))
     }
 
-    /// For how long in `span`, by the records, what a player had said or left unsaid can have been kept from their `groups`: the
-    /// longest that a bot's packet waited for its relay, what the worst thread of a gate lost, and the worst of those replicas.
-    pub fn on_the_way_to_the_log(&self, groups: &[Group], span: &Range<Time>) -> Duration {
-        let lost = |counts: &dyn Fn(Address) -> bool| {
-            let worst =
-                self.losses(std::slice::from_ref(span), counts).map(|it| it.share).fold(0.0, f64::max);
-            span.end.since(span.start).mul_f64(worst)
-        };
-        let relayed = self.evidence.record.total(|from, to| overlap(&(from..to), span)).relay_delay_ms;
-        Duration::from_secs_f64(relayed.max().unwrap_or(0.0) / 1000.0)
-            + lost(&|part| matches!(part, Address::Gate(_)))
-            + lost(&|part| group_of(part).is_some_and(|group| groups.contains(&group)))
-    }
-
-    /// The most elections that one of `groups` had in `span`, each just after a replica of its own was held up for a whole lease.
-    pub fn elections_after_waits(&self, groups: &[Group], span: &Range<Time>) -> u32 {
-        let follows_a_wait = |group, at: Time| {
-            self.losses(&[at - QUORUM_PATIENCE..at], |part| group_of(part) == Some(group))
-                .any(|it| it.longest_ms >= LEASE.as_secs_f64() * 1000.0)
-        };
-        let count = |&group: &Group| {
-            let elections = self.elections.iter().filter(|(its, at)| *its == group && span.contains(at));
-            elections.filter(|(_, at)| follows_a_wait(group, *at)).count() as u32
-        };
-        groups.iter().map(count).max().unwrap_or(0)
-    }
-
-    /// The longest that a bot was late for its turn in `span`.
-    pub fn of_bots(&self, span: &Range<Time>) -> Duration {
-        let behind = self.evidence.record.total(|from, to| overlap(&(from..to), span)).behind_script_ms;
-        Duration::from_secs_f64(behind.max().unwrap_or(0.0) / 1000.0)
-    }
-
     fn has_work(&self, part: Address) -> bool {
         match part {
             Address::Sim(_) => self.steppers.contains(&part),
@@ -155,10 +115,6 @@ impl<'a> Waits<'a> {
         };
         self.threads.iter().filter(move |((part, _), _)| counts(*part)).filter_map(of_thread)
     }
-}
-
-fn group_of(part: Address) -> Option<Group> {
-    if let Address::Log(group, _) = part { Some(group) } else { None }
 }
 
 /// To read a packet, or to take a turn.

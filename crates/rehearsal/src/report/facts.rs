@@ -42,7 +42,7 @@ impl Report {
             ("rollback depth, ticks", self.rollback.depth_ticks),
             ("bots' read delay, ms", self.bots_read_delay_ms),
         ];
-        let finality = [("finality, ms".to_owned(), self.finality_ms)].into_iter();
+        let finality = [("finality of all ticks, ms".to_owned(), self.finality_ms)].into_iter();
         let stages = [Stage::Sealed, Stage::Stepped, Stage::Announced].map(stage);
         let crowd = self
             .whole_crowd

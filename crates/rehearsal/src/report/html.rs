@@ -113,7 +113,7 @@ fn table(class: &str, headings: &[&str], rows: impl Iterator<Item = Vec<String>>
 
 fn tiles(report: &Report) -> String {
     let tiles = [
-        (figure(report.finality_ms.max) + " ms", "worst lag after warm-up"),
+        (figure(report.finality_ms.max) + " ms", "worst lag of any tick"),
         (format!("{} of {}", report.ticks.late, report.ticks.total), "ticks late"),
         (report.players.joined.to_string(), "players"),
         (percent(report.inputs.in_window_accepted_share), "in-window inputs accepted"),

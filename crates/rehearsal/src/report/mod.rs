@@ -41,7 +41,7 @@ pub struct Report {
     pub bill: Option<Bill>,
     pub inputs: Inputs,
     pub ticks: Ticks,
-    /// Until every gate that was the first to send a tick to some player had heard of it.
+    /// Until every gate that was the first to send a tick to some player had heard of it. The warm-up's ticks count too.
     pub finality_ms: Spread,
     /// Until the last gate that was not under a fault had.
     pub last_gate_ms: Spread,

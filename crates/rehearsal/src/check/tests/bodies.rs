@@ -1,7 +1,6 @@
 //! P6, from the players' side.
 
-use quayside_cluster::protocol::address::{Group, ReplicaId, ShardId};
-use quayside_cluster::{Address, Event};
+use quayside_cluster::Event;
 use quayside_server::recorder::Hole;
 use quayside_wire::Time;
 use quayside_world::{BodyId, Input, InputNumber, Intent, Tick};
@@ -12,8 +11,6 @@ use super::waits::keep_waiting;
 use crate::record::{Conversation, Samples, Silence};
 use crate::report::Verdict;
 use crate::scenario::Harm;
-
-const OF_ANOTHER_SHARD: Address = Address::Log(Group::Shard(ShardId(1)), ReplicaId(0));
 
 fn silence(from: Time, until_s: f64, by_own_line: bool) -> Vec<Silence> {
     vec![Silence { from, until: time(until_s), doubt: Default::default(), by_own_line }]
@@ -75,91 +72,50 @@ fn an_intent_that_outlasts_its_player_by_2_s_is_caught() {
     }
 }
 
-/// The breaches of P4 and of P6, if an intent that has to end at 5 s does so later.
-fn outlasts(stops_at_s: f64, trouble: impl Fn(&mut Show)) -> [u64; 2] {
+/// Gates, replicas, bots and their relay all wait for over a second, and the lead changes twice. No tick shows it.
+fn hold_everything_up(show: &mut Show) {
+    for part in [GATES[0], replica(0)] {
+        keep_waiting(show, part, 2.9, 5.2);
+    }
+    show.note(replica(0), 4.9, Event::Leads(true));
+    show.note(replica(0), 5.05, Event::Leads(true));
+    show.figures_at(4.5).behind_script_ms = Samples::from_iter([500.0]);
+    show.figures_at(4.5).relay_delay_ms = Samples::from_iter([1300.0]);
+}
+
+#[test]
+fn no_recorded_wait_excuses_an_intent_that_ends_late() {
     let mut show = Show::with_log(|log| {
-        let inputs = log[(stops_at_s * 30.0) as usize..].iter_mut().flat_map(|entry| &mut entry.inputs);
+        let inputs = log[155..].iter_mut().flat_map(|entry| &mut entry.inputs);
         inputs.filter(|input| input.body == BodyId(7)).for_each(|input| input.intent.pace = 0);
     });
     show.evidence.record.lives[7].silences = silence(time(3.0), 9.0, true);
-    trouble(&mut show);
-    let violations = show.check().violations;
-    [violations.count(4), violations.count(6)]
+    hold_everything_up(&mut show);
+    assert_eq!(show.check().violations.count(6), 1);
 }
 
 #[test]
-fn an_intent_that_ends_late_is_lateness_only_by_as_much_as_gates_and_replicas_were_held_up() {
-    let stalls = |show: &mut Show| {
-        keep_waiting(show, GATES[0], 3.2, 3.45);
-        keep_waiting(show, replica(0), 4.0, 4.25);
-    };
-    assert_eq!([5.3, 5.6, 9.5].map(|stops_at_s| outlasts(stops_at_s, stalls)), [[1, 0], [0, 1], [0, 1]]);
-    for (part, from_s) in [(SIMS[0], 4.0), (GATES[0], 2.0), (OF_ANOTHER_SHARD, 4.0)] {
-        assert_eq!(outlasts(5.3, |show| keep_waiting(show, part, from_s, from_s + 0.9)), [0, 1], "{part}");
-    }
-}
-
-#[test]
-fn elections_make_a_late_intent_lateness_only_if_waits_brought_several_to_its_own_shard_just_then() {
-    let cases = [
-        (replica(0), &[4.9, 5.05][..], 0.03, [1, 0]),
-        (replica(0), &[4.9, 5.05], 0.001, [0, 1]),
-        (replica(0), &[4.9], 0.03, [0, 1]),
-        (replica(0), &[3.9, 4.05], 0.03, [0, 1]),
-        (OF_ANOTHER_SHARD, &[4.9, 5.05], 0.03, [0, 1]),
-    ];
-    for (part, times, waited_s, breaches) in cases {
-        let elections = |show: &mut Show| {
-            for &at_s in times {
-                keep_waiting(show, part, at_s - 0.01 - waited_s, at_s - 0.01);
-                show.note(part, at_s, Event::Leads(true));
-            }
-        };
-        assert_eq!(outlasts(5.15, elections), breaches, "{part} at {times:?}, after {waited_s} s");
-    }
-}
-
-#[test]
-fn an_intent_that_ends_early_is_lateness_only_if_reports_of_its_player_can_have_been_held_up() {
+fn no_recorded_wait_excuses_an_intent_that_ends_early() {
     let lapse = Input { body: BodyId(7), number: InputNumber(0), intent: Intent::default() };
-    let cases = [
-        (GATES[0], 0.35, 0.0, [0, 1]),
-        (GATES[0], 1.15, 0.0, [0, 1]),
-        (GATES[0], 1.25, 0.0, [1, 0]),
-        (replica(0), 1.25, 0.0, [1, 0]),
-        (OF_ANOTHER_SHARD, 1.25, 0.0, [0, 1]),
-        (GATES[0], 0.75, 500.0, [1, 0]),
-        (GATES[0], 0.25, 5000.0, [0, 1]),
-    ];
-    for (part, held_up_s, bots_behind_ms, breaches) in cases {
-        let mut show = Show::with_log(|log| log[AT + 1].inputs.push(lapse));
-        keep_waiting(&mut show, part, 5.2 - held_up_s, 5.2);
-        show.figures_at(4.5).behind_script_ms = Samples::from_iter([bots_behind_ms]);
-        let violations = show.check().violations;
-        assert_eq!([violations.count(4), violations.count(6)], breaches);
-    }
+    let mut show = Show::with_log(|log| log[AT + 1].inputs.push(lapse));
+    hold_everything_up(&mut show);
+    assert_eq!(show.check().violations.count(6), 1);
 }
 
 #[test]
-fn an_intent_that_ends_while_bots_packets_wait_for_their_relay_is_no_wrong_answer() {
-    let lapse = Input { body: BodyId(7), number: InputNumber(0), intent: Intent::default() };
-    for (at_s, late_ms, breaches) in [(4.5, 1100.0, [0, 1]), (4.5, 1300.0, [1, 0]), (2.5, 1300.0, [0, 1])] {
-        let mut show = Show::with_log(|log| log[AT + 1].inputs.push(lapse));
-        show.figures_at(at_s).relay_delay_ms = Samples::from_iter([late_ms]);
-        let violations = show.check().violations;
-        assert_eq!([violations.count(4), violations.count(6)], breaches);
-    }
+fn no_recorded_wait_excuses_a_body_that_comes_long_after_its_player_gave_up() {
+    let mut show = Show::flawless();
+    show.evidence.record.abandoned_joins.push(time(1.0)..time(1.5));
+    hold_everything_up(&mut show);
+    assert_eq!(show.check_with_stays(&[(70, 150, None)]).violations.count(6), 1);
 }
 
 #[test]
-fn a_body_that_comes_long_after_its_player_gave_up_is_lateness_only_if_the_join_was_held_up() {
-    for (held_up_s, breaches) in [(1.0, [0, 1]), (2.0, [1, 0])] {
-        let mut show = Show::flawless();
-        show.evidence.record.abandoned_joins.push(time(1.0)..time(1.5));
-        keep_waiting(&mut show, GATES[0], 1.5, 1.5 + held_up_s);
-        let violations = show.check_with_stays(&[(70, 150, None)]).violations;
-        assert_eq!([violations.count(4), violations.count(6)], breaches);
-    }
+fn a_kill_does_not_excuse_steps_that_a_nodes_record_has_lacked_for_seconds() {
+    let mut show = Show::flawless();
+    show.events(SIMS[1]).retain(|it| !(time(2.0)..time(5.0)).contains(&it.at));
+    show.strike(Harm::Kill, &[SIMS[1]], 5.0, 5.1);
+    assert!(show.check().violations.count(6) > 0);
 }
 
 #[test]

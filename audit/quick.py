@@ -93,7 +93,7 @@ def rehearse(entry, program, out):
     if " > " in entry.check:
         path, most = entry.check.split(" > ")
         figure = functools.reduce(dict.get, path.split("."), report)
-        guard = figure and {"figure": figure, "unit": "", "verdict": "fail" if figure > float(most) else "pass", "excused": False}
+        guard = figure and {"figure": figure, "unit": "", "verdict": "fail" if figure > float(most) else "pass"}
     else:
         guard = next((it for it in report["guards"] if it["name"] == entry.check and it["figure"] is not None), None)
     if not guard and report["verdict"] == "void":
@@ -101,7 +101,7 @@ def rehearse(entry, program, out):
     if not guard:
         return False, f"FAILED {entry.story}: it did not measure '{entry.check}'\n{said[-6000:]}"
     told = f"'{entry.check}', for bug {entry.bug}: {guard['figure']:.2f} {guard['unit']}"
-    if guard["verdict"] == "fail" or guard["excused"]:
+    if guard["verdict"] == "fail":
         return True, f"known  {entry.story} ({report['verdict']}) misses {told}"
     if entry.must_show:
         return False, f"NOT SHOWN: {entry.story} should miss {told}"

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from . import times
+from . import skips, times
 from .scheduler import Ended, Kind
 
 RUST_CLOSING = re.compile(r"^test result: \w+\. (\d+) passed; (\d+) failed.*", re.M)
@@ -114,6 +114,9 @@ class Report:
             print(f"{part:28}{len(jobs):6}{span}{longest_s:9.0f}{processor_s:11.0f}")
         counts = total(self.jobs)
         print("", *(f"SKIPPED {name}: {why}" for name, why in sorted(counts.skipped.items())), sep="\n")
+        for name in skips.unlisted(counts.skipped):
+            print(f"FAILED {name}: tools/jobs/skips.py does not allow this skip: {counts.skipped.pop(name)}")
+            counts.failed += 1
         for ended in self.jobs:
             if not ended.passed:
                 print(f"FAILED {ended.job}", *(f"    {line}" for line in first_lines(ended.output)), sep="\n")

@@ -1,5 +1,5 @@
 // What the lines and the habits of real homes do to a client, in simulated time.
-import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 import { Client, type Dial } from "../src/index.js";
 import { knockingFirst } from "../src/line/knock.js";
 import { ADMISSION, AHEAD_MS, DISPLACED, Gates, joined, pass, play } from "./gates.js";
@@ -183,16 +183,18 @@ test.each([
 });
 
 // What is left of bug 87: the knock takes three round trips before the handshake can begin.
-test.fails.each([
-  { handshakeTrips: 2, outageMs: 55_823 },
-  { handshakeTrips: 3, outageMs: 82_791 },
-])(
-  "from 300 ms away it is back within 5 s too, with a handshake of $handshakeTrips round trips",
-  async (it) => {
+// `test.fails` takes any error, so a passing test beside it plays the same story and bounds the miss.
+describe.each([
+  { handshakeTrips: 2, outageMs: 55_823, atWorstMs: 5_600 },
+  { handshakeTrips: 3, outageMs: 82_791, atWorstMs: 6_700 },
+])("from 300 ms away, with a handshake of $handshakeTrips round trips", (it) => {
+  const backMs = async () => {
     const gates = Object.assign(new Gates(300), { handshakeTrips: it.handshakeTrips });
-    expect((await knockThrough(it.outageMs, gates)).backMs).toBeLessThan(5_000);
-  },
-);
+    return (await knockThrough(it.outageMs, gates)).backMs;
+  };
+  test.fails("it is back within 5 s too", async () => expect(await backMs()).toBeLessThan(5_000));
+  test(`it is back within ${it.atWorstMs} ms`, async () => expect(await backMs()).toBeLessThan(it.atWorstMs));
+});
 
 /** How long after an outage a player hears a gate again, if connections try ever more seldom meanwhile, as TCP's do. */
 async function backOverTcp(delayMs: number, outageMs: number): Promise<number> {
@@ -240,6 +242,10 @@ test("over TCP a player who is 40 ms away is back within 2 s of an outage of 9 s
 // More of bug 87: TCP's next try can come a second or two after the line is back.
 test.fails("over TCP one who is 255 ms away is too", async () => {
   expect(await backOverTcp(255, 9_000)).toBeLessThan(2_000);
+});
+
+test("over TCP one who is 255 ms away is back within 2.9 s", async () => {
+  expect(await backOverTcp(255, 9_000)).toBeLessThan(2_900);
 });
 
 test("a gate whose handshake has failed is dialled again only once it answers a knock, or has a new certificate", async () => {

@@ -207,14 +207,24 @@ fn assert_no_frame_was_spoilt(show: &mut Show) {
     }
 }
 
-#[test]
-fn a_change_of_gate_costs_a_large_crowd_no_frame_and_no_key() {
-    let mut show = Show::new(&[15, 60, 150, 300, 300, 300], true);
+fn assert_a_change_of_gate_costs_no_frame_and_no_key(crowd: Crowd) {
+    let mut show = Show::among(crowd, &[15, 60, 150, 300, 300, 300], true);
     show.guests.iter_mut().for_each(|guest| (guest.is_moving, guest.viewer.seen.bytes) = (true, [0; 4]));
     show.gates[0].gate.drain();
     show.run(ms(5_000), true);
     assert!(show.guests.iter().all(|guest| guest.own == 1 && guest.viewer.seen.bytes[1] == 0));
     assert_no_frame_was_spoilt(&mut show);
+}
+
+#[test]
+fn a_change_of_gate_costs_a_large_crowd_no_frame_and_no_key() {
+    assert_a_change_of_gate_costs_no_frame_and_no_key(strollers(0.0));
+}
+
+#[test]
+#[should_panic(expected = "300ms away it was drawn")]
+fn a_change_of_gate_costs_a_full_crowd_no_frame_and_no_key() {
+    assert_a_change_of_gate_costs_no_frame_and_no_key(strollers(FULL_HOUSE_METRES));
 }
 
 /// In long stalls, as in `bad-hosts.toml`, and in the short ones of real hosts.
@@ -285,10 +295,7 @@ fn a_thread_that_stalls_for_200_ms_each_second_costs_a_full_crowd_no_frame() {
 }
 
 /// As on a slow machine whose network is behind: its partner covers every tick, and it must leave room for that.
-/// The two nearer players are judged first, and have all. The third's frames are longer, and leave too little.
-#[test]
-#[should_panic(expected = "150ms away it was drawn")]
-fn a_gate_that_stalls_and_is_covered_throughout_still_sends_a_full_crowd() {
+fn covered_throughout() -> Show {
     let (mut show, mut random) =
         (Show::among(strollers(FULL_HOUSE_METRES), &[15, 60, 150], true), Rng::with_seed(1));
     show.guests
@@ -301,7 +308,22 @@ fn a_gate_that_stalls_and_is_covered_throughout_still_sends_a_full_crowd() {
         show.gates[0].starved_until = show.gates[0].now + ms(stall);
         show.run(ms(stall + random.u64(2..60)), true);
     }
-    assert_no_frame_was_spoilt(&mut show);
+    show
+}
+
+/// The two nearer players are judged first, and have all. The third's frames are longer, and leave too little.
+#[test]
+#[should_panic(expected = "150ms away it was drawn")]
+fn a_gate_that_stalls_and_is_covered_throughout_still_sends_a_full_crowd() {
+    assert_no_frame_was_spoilt(&mut covered_throughout());
+}
+
+#[test]
+fn a_gate_that_stalls_and_is_covered_throughout_sends_most_of_a_full_crowd_to_within_3_m() {
+    for Guest { viewer: Viewer { seen, .. }, .. } in &covered_throughout().guests {
+        assert!(!seen.frames.is_empty());
+        assert!(seen.frames.iter().all(|&(shown, cm)| shown >= 0.9 && cm <= 300.0), "{:?}", seen.frames);
+    }
 }
 
 fn assert_a_death_spoils_no_frame(mut show: Show) {

@@ -36,8 +36,12 @@ fn an_input_that_is_copied_to_a_dead_partner_goes_to_the_players_own_gate_too() 
         ..Script::in_weather(6, Vec::new(), seed)
     });
     // By then the dead gate's own players have left it, and the others have been named another partner.
-    let detours = shows.iter().flat_map(|show| &show.detours).filter(|it| it.start > ms(7300));
-    let waits = Vec::from_iter(detours.map(|it| it.end - it.start));
+    let waits_in = |shows: &[Summary]| {
+        let detours = shows.iter().flat_map(|show| &show.detours).filter(|it| it.start > ms(7300));
+        Vec::from_iter(detours.map(|it| it.end - it.start))
+    };
+    let (first, waits) = (waits_in(&shows[..1]), waits_in(&shows));
+    assert!(first.iter().filter(|&&wait| wait > ms(20)).count() <= 1, "{first:?}");
     // The repeat may be lost as well, as one packet in twenty is. That is allowed once for each show.
     let slow = waits.iter().filter(|&&wait| wait > ms(20)).count();
     assert!(waits.len() >= 3 * shows.len(), "{waits:?}");

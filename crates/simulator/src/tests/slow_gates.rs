@@ -82,11 +82,25 @@ fn nobody_is_moved_while_all_gates_lose_as_much_time() {
     assert_eq!(sum(&shows, |it| it.sent_on), 0);
 }
 
+fn all_gates_lose_a_third() -> Vec<Summary> {
+    let weather = || Vec::from_iter((0..6).map(|id| losing(gate(id), 5..120, 1..250)));
+    shows(0..3, |seed| Script { length: ms(10_000), ..show(seed, weather()) })
+}
+
 #[test]
 #[should_panic(expected = "a tick was final after")]
 fn no_tick_is_late_though_every_gate_loses_a_third_of_its_time() {
-    let weather = || Vec::from_iter((0..6).map(|id| losing(gate(id), 5..120, 1..250)));
-    assert_in_time(&shows([0], |seed| Script { length: ms(10_000), ..show(seed, weather()) }));
+    assert_in_time(&all_gates_lose_a_third());
+}
+
+#[test]
+fn no_tick_is_later_than_one_stall_makes_it_though_every_gate_loses_a_third_of_its_time() {
+    let shows = all_gates_lose_a_third();
+    for Summary { received, .. } in &shows {
+        assert!(received.worst_finality <= ms(450), "a tick was final after {:?}", received.worst_finality);
+        assert!(received.heard_late.len() <= 30 && received.most_bits_in_a_second <= 300_000, "{received:?}");
+    }
+    assert_none_late("slow gates", &shows);
 }
 
 #[test]

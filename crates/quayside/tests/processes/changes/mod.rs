@@ -509,7 +509,7 @@ fn up_is_changed_in_place_and_its_folder_goes_on_so() {
 }
 
 #[test]
-#[should_panic(expected = "the last tick before the switch")]
+#[should_panic(expected = "the last tick before the switch: Ok(NoLongerKept)")]
 fn the_last_final_ticks_can_be_asked_for_after_a_switch() {
     let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
     let up = Up::start(top.path(), 3);

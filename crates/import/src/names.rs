@@ -14,8 +14,8 @@ pub enum Label<'a> {
 impl Label<'_> {
     pub fn of(name: &str) -> Option<Label<'_>> {
         let zone = after_word("zone", name).filter(|rest| !rest.is_empty()).map(Label::Zone);
-        zone.or(after_word("decor", name).map(|_| Label::Decor))
-            .or(after_word("collider", name).map(|_| Label::Collider))
+        zone.or(after("decor", name).map(|_| Label::Decor))
+            .or(after("collider", name).map(|_| Label::Collider))
     }
 }
 
@@ -35,9 +35,31 @@ pub fn words(name: &str) -> impl Iterator<Item = String> {
     Vec::from_iter(words.map(|word| String::from_iter(word).to_lowercase())).into_iter()
 }
 
-/// The rest of a name that begins with `word`, in any case, and then no other letter: "Zone_pit", "decor.001".
+/// The rest of a name that begins with `word`, in any case, and then no other letter: "Zone_pit", "stage.001".
 fn after_word<'a>(word: &str, name: &'a str) -> Option<&'a str> {
-    let (start, rest) = name.trim().split_at_checked(word.len())?;
-    (start.eq_ignore_ascii_case(word) && !rest.starts_with(char::is_alphabetic))
-        .then(|| rest.trim_start_matches([' ', '_', '-', '.', ':']))
+    let rest = after(word, name).filter(|rest| !rest.starts_with(char::is_alphabetic))?;
+    Some(rest.trim_start_matches([' ', '_', '-', '.', ':']))
+}
+
+fn after<'a>(prefix: &str, name: &'a str) -> Option<&'a str> {
+    let (start, rest) = name.trim().split_at_checked(prefix.len())?;
+    start.eq_ignore_ascii_case(prefix).then_some(rest)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_name_that_begins_with_decor_or_collider_is_that() {
+        for name in ["decor", "decor.001", "decoration", "Decorations", "DecorSmoke", " DECORS"] {
+            assert!(Label::of(name) == Some(Label::Decor), "{name}");
+        }
+        for name in ["collider_1", "colliders", "ColliderStairs"] {
+            assert!(Label::of(name) == Some(Label::Collider), "{name}");
+        }
+        for name in ["deco", "art decor", "collide", "zoned", "décor"] {
+            assert!(Label::of(name).is_none(), "{name}");
+        }
+    }
 }

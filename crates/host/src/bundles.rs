@@ -10,8 +10,8 @@ use anyhow::Context;
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
 
-use crate::files::{Files, adopt};
-use crate::keys::{PUBLIC_FILES, certificate, supervisor_name};
+use crate::files::{Files, adopt, behind_links, unused};
+use crate::keys::{PUBLIC_FILES, TICKET_CHECKER, certificate, supervisor_name};
 use crate::{Config, misuse};
 
 /// Fails if the cluster's own keys are in a bundle, where they would be taken for copies, and replaced.
@@ -78,7 +78,19 @@ fn write(config: &Config, machine: MachineId, bundle: &Path) -> anyhow::Result<(
         }
     }
     names.iter().try_for_each(|name| adopt(&from.join(name), &to.join(name)))?;
+    // On another disk it stays a copy, until the bundles are written again.
+    _ = make_one_file(&from.join(TICKET_CHECKER), &to.join(TICKET_CHECKER));
     copy.save()
+}
+
+/// For the key that an operator writes their own over. No bundle that is copied after that has the old one.
+fn make_one_file(original: &Path, copy: &Path) -> std::io::Result<()> {
+    let (files, link) = (Files::real(), unused(copy.with_extension("link")));
+    files.system().link(&behind_links(original), &link)?;
+    let renamed = files.rename(&link, copy);
+    // To rename a file to another of its names does nothing.
+    _ = files.remove(&link);
+    renamed
 }
 
 #[cfg(test)]
@@ -109,6 +121,23 @@ mod tests {
     }
 
     #[test]
+    fn a_ticket_key_that_is_written_over_the_clusters_is_in_every_bundle_at_once() {
+        let (home, size) = (tempfile::tempdir().unwrap(), Size::for_this_computer(4, 100));
+        let mut config = Config::new(home.path().join("cluster.toml"), size.layout());
+        config.place(size, Ports::local()).unwrap();
+        keys::make_missing(&config).unwrap();
+        write_all(&config).and_then(|()| write_all(&config)).unwrap();
+        let own = keys::new_ticket_issuer().unwrap().checker().to_pem();
+        fs::write(config.keys_folder().join(TICKET_CHECKER), &own).unwrap();
+        for machine in config.machines() {
+            let bundle =
+                Config::load(&config.bundles_folder().join(format!("{}/cluster.toml", machine.0))).unwrap();
+            assert_eq!(keys::public_ticket_key(&bundle).unwrap(), own);
+            assert!(!bundle.keys_folder().join("tickets.link").exists());
+        }
+    }
+
+    #[test]
     fn a_bundle_lacks_no_key_while_it_is_brought_up_to_date() {
         let (home, size) = (tempfile::tempdir().unwrap(), Size::for_this_computer(4, 100));
         let mut config = Config::new(home.path().join("cluster.toml"), size.layout());
@@ -120,7 +149,7 @@ mod tests {
             Vec::from_iter(Files::real().list(&copies).unwrap().iter().map(|it| fs::File::open(it).unwrap()));
         write_all(&config).unwrap();
         assert!(
-            keys.len() > 3 && keys.iter().all(|it| it.metadata().unwrap().nlink() == 1),
+            keys.len() > 3 && keys.iter().all(|it| it.metadata().unwrap().nlink() > 0),
             "a key was removed"
         );
     }

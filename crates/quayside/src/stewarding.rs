@@ -122,7 +122,8 @@ impl Call {
             Call::TicketKeys { files } if files.is_empty() => {
                 let keys: Vec<String> = api.call("GET", "ticket-keys", "")?;
                 Ok(if keys.is_empty() {
-                    "No call has set a key, so keys/tickets.pub holds.".into()
+                    "No call has set a key, so each machine's tickets.pub holds. `quayside status` warns if that is not yours."
+                        .into()
                 } else {
                     keys.join("\n")
                 })

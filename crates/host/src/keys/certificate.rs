@@ -9,6 +9,7 @@ use quayside_transport::{CertificateHash, Identity, Page, Pages, Trust, pem};
 use quayside_wire::Time;
 use rustls::ServerConfig;
 use rustls::pki_types::CertificateDer;
+use x509_parser::certificate::Validity;
 use x509_parser::time::ASN1Time;
 
 use crate::keys::{read_text, write_secret};
@@ -47,7 +48,11 @@ pub fn check_certificate(config: &Config) -> anyhow::Result<()> {
 }
 
 fn expiry(chain: &str) -> anyhow::Result<ASN1Time> {
-    Ok(x509_parser::parse_x509_certificate(&pem::certificates(chain)?[0])?.1.validity().not_after)
+    Ok(validity(chain)?.not_after)
+}
+
+fn validity(chain: &str) -> anyhow::Result<Validity> {
+    Ok(x509_parser::parse_x509_certificate(&pem::certificates(chain)?[0])?.1.validity().clone())
 }
 
 /// When the certificate that a gate would show expires. A self-signed one never does.
@@ -138,6 +143,20 @@ pub fn system_time(time: Time) -> SystemTime {
 /// Those that a gate's machine is given.
 pub fn files(folder: &Path) -> &'static [&'static str] {
     if folder.join(CHAIN).exists() { &[CHAIN, KEY, SELF_SIGNED] } else { &[SELF_SIGNED] }
+}
+
+/// Which of a machine's `own` files hold against those that the operator has `offered`. Its gates' certificate may be renewed
+/// there, so it keeps what they show. With no gate, what it has may be left from before a replacement, so the later one holds.
+pub fn files_to_keep(own: &Path, offered: &Path, has_a_gate: bool) -> Vec<&'static str> {
+    let issued = |folder| Some(validity(&read(folder, CHAIN).ok()?).ok()?.not_before);
+    let holds = |name: &str| match name {
+        SELF_SIGNED => !offered.join(SELF_SIGNED).exists(),
+        _ => issued(own) > issued(offered),
+    };
+    [CHAIN, KEY, SELF_SIGNED]
+        .into_iter()
+        .filter(|name| own.join(name).exists() && (has_a_gate || holds(name)))
+        .collect()
 }
 
 pub fn is_one_of_its_files(name: &str) -> bool {

@@ -98,13 +98,10 @@ impl Staging {
         let staged: toml::Table = toml::from_str(&keys::read_text(&self.0.config())?)?;
         let folder = staged.get("keys").and_then(toml::Value::as_str).map(Path::new);
         ensure!(folder == Some(&config.keys), "`keys` must stay {:?}", config.keys);
-        // The gates' certificate may be renewed on their machines, so the operator's copy is only for one that has none.
-        for path in Files::real().list(&config.keys_folder())? {
-            if let Some(name) =
-                path.file_name().and_then(|it| it.to_str()).filter(|it| certificate::is_one_of_its_files(it))
-            {
-                fs::copy(&path, self.keys().join(name))?;
-            }
+        let has_a_gate =
+            config.gates().any(|(gate, _)| machine.is_none_or(|it| it == config.parts[&gate].machine));
+        for name in certificate::files_to_keep(&config.keys_folder(), &self.keys(), has_a_gate) {
+            adopt(&config.keys_folder().join(name), &self.keys().join(name))?;
         }
         let running = self.0.0.join("running.toml");
         fs::write(&running, toml::to_string(config)?)?;
@@ -289,5 +286,37 @@ mod tests {
         running.parts.get_mut(&"gate-0".parse().unwrap()).unwrap().machine.0 += 1;
         let error = format!("{:#}", check_here(&staged, &running, None).unwrap_err());
         assert!(error.contains("gate-0 needs") && error.contains("public.pem expired"), "{error}");
+    }
+
+    #[test]
+    fn a_machine_with_no_gate_gets_the_operators_certificate_unless_its_own_is_later() {
+        let (top, size) = (tempfile::tempdir().unwrap(), Size::for_machines(4, 4, 100, None));
+        let home = Home(top.path().into());
+        let (mut config, staging) = (Config::new(home.config(), size.layout()), Staging::of(&home));
+        config.place(size, Ports::on_hosts(&["a", "b", "c", "d"].map(String::from), 7000)).unwrap();
+        let has_a_gate = |it: &MachineId| config.parts_on(*it).any(|it| matches!(it, Address::Gate(_)));
+        let (serving, idle): (Vec<_>, Vec<_>) = config.machines().into_iter().partition(has_a_gate);
+        let furnish = |keys: PathBuf, whose: &str, year| {
+            let (key, mut params) =
+                (rcgen::KeyPair::generate().unwrap(), rcgen::CertificateParams::default());
+            params.not_before = rcgen::date_time_ymd(year, 1, 1);
+            fs::create_dir_all(&keys).unwrap();
+            fs::write(keys.join("public.pem"), params.self_signed(&key).unwrap().pem()).unwrap();
+            ["public.key", "self-signed.pem"].iter().for_each(|it| fs::write(keys.join(it), whose).unwrap());
+        };
+        furnish(config.keys_folder(), "own", 2021);
+        for (machine, offered_in, expected) in [
+            (idle[0], 2022, ["offered", "offered"]),
+            (idle[0], 2020, ["own", "offered"]),
+            (serving[0], 2022, ["own", "own"]),
+        ] {
+            staging.begin(&home, &config, false).unwrap();
+            Config { path: staging.0.config(), ..config.clone() }.save().unwrap();
+            furnish(staging.keys(), "offered", offered_in);
+            staging.check("true".as_ref(), &config, Some(machine)).unwrap();
+            let staged = ["public.key", "self-signed.pem"]
+                .map(|it| fs::read_to_string(staging.keys().join(it)).unwrap());
+            assert_eq!(staged, expected);
+        }
     }
 }

@@ -148,8 +148,13 @@ impl Survey {
             parts.iter().filter_map(|(&part, it)| Some((part, it.status().filter(|it| it.ready)?.usage)));
         let answers = parts.iter().filter_map(|(&part, answer)| Some((part, answer.status()?))).collect();
         Survey {
-            warnings: [hardware::warnings(config, &answers), old_keys(config, &answers), pruning(&answers)]
-                .concat(),
+            warnings: [
+                hardware::warnings(config, &answers),
+                old_keys(config, &answers),
+                old_ticket_key(config, &answers),
+                pruning(&answers),
+            ]
+            .concat(),
             worst_loss: headroom::worst(losses::each(config), &usage.collect()),
             last_change: None,
             spares: BTreeMap::new(),
@@ -208,6 +213,20 @@ fn old_keys(config: &Config, parts: &BTreeMap<Address, &Status>) -> Vec<String> 
     Editions::read(&config.keys_folder()).unwrap_or_default().by_name().into_iter().filter_map(warn).collect()
 }
 
+/// Names the parts that started with another `tickets.pub` than the operator now has, and still go by it.
+fn old_ticket_key(config: &Config, parts: &BTreeMap<Address, &Status>) -> Vec<String> {
+    let Ok(own) = quayside_host::keys::public_ticket_key(config) else { return Vec::new() };
+    let others = parts.iter().filter(|(_, status)| status.ticket_key.as_ref().is_some_and(|it| *it != own));
+    let names = Vec::from_iter(others.map(|(part, _)| part.to_string())).join(", ");
+    let file = config.keys_folder().join(quayside_host::keys::TICKET_CHECKER);
+    Vec::from_iter((!names.is_empty()).then(|| {
+        format!(
+            "{names} accept tickets of another key than {0}; to accept only that one, run `quayside operate ticket-keys {0}`",
+            file.display()
+        )
+    }))
+}
+
 impl Answer {
     fn status(&self) -> Option<&Status> {
         match self {
@@ -245,5 +264,26 @@ impl Answer {
             status.alarm.as_ref().map(|alarm| format!("ALARM: {alarm}")),
         ];
         Vec::from_iter(facts.into_iter().flatten()).join(", ")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_host::config::Size;
+    use quayside_host::keys;
+
+    use super::*;
+
+    #[test]
+    fn a_part_that_goes_by_another_ticket_key_than_the_operators_is_named() {
+        let top = tempfile::tempdir().unwrap();
+        let config = Config::new(top.path().join("cluster.toml"), Size::for_this_computer(4, 100).layout());
+        keys::make_missing(&config).unwrap();
+        let other = keys::new_ticket_issuer().unwrap().checker().to_pem();
+        let statuses = [keys::public_ticket_key(&config).ok(), Some(other), None]
+            .map(|ticket_key| Status { ticket_key, ..Status::default() });
+        let parts = ["gate-0", "gate-1", "gate-2"].map(|it| it.parse().unwrap()).into_iter().zip(&statuses);
+        let warnings = old_ticket_key(&config, &parts.collect());
+        assert!(warnings.len() == 1 && warnings[0].starts_with("gate-1 accept"), "{warnings:?}");
     }
 }

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use mio::Waker;
 use quayside_cluster::permissions::Denial;
-use quayside_cluster::protocol::address::ArchiveId;
+use quayside_cluster::protocol::address::{ArchiveId, Group};
 use quayside_cluster::protocol::calls;
 use quayside_cluster::protocol::message::{AskFeed, Stored, WallOffset};
 use quayside_cluster::{Address, Event, Message};
@@ -112,6 +112,9 @@ impl Monitor {
         // One that cannot be read keeps the gate from starting, with a better message.
         monitor.vitals().certificate_ends =
             certificate::ends(config).filter(|_| matches!(me, Address::Gate(_)));
+        if matches!(me, Address::Gate(_) | Address::Log(Group::Control, _)) {
+            monitor.vitals().status.ticket_key = keys::public_ticket_key(config).ok();
+        }
         monitor.vitals().status.unproven = matches!(me, Address::Log(..));
         if let Address::Archive(id) = *me {
             if Sharing::of(config, &StorePlace::of(config)?) == Sharing::Scattered {

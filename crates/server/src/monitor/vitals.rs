@@ -141,6 +141,9 @@ pub struct Status {
     /// For each part whose key has been replaced: the earliest certificate that this part accepts.
     #[serde(default)]
     pub editions: BTreeMap<String, u32>,
+    /// For a part that checks tickets: the `tickets.pub` that it started with, unless a call has set other keys.
+    #[serde(default)]
+    pub ticket_key: Option<String>,
 }
 
 impl Status {
@@ -281,6 +284,8 @@ impl Vitals {
             archived_tick: cluster_state.map(|cluster_state| cluster_state.archived),
             overloaded: cluster_state.is_some_and(|cluster_state| cluster_state.overloaded),
             closed: cluster_state.is_some_and(|cluster_state| cluster_state.closed),
+            ticket_key: (self.status.ticket_key.clone())
+                .filter(|_| cluster_state.is_some_and(|it| it.admission.ticket_keys.is_empty())),
             cpu_s: Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))
                 .unwrap_or_default()
                 .as_secs_f64(),

@@ -4,7 +4,9 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
+use quayside_host::config::Resized;
 use quayside_host::{Config, misuse};
 use quayside_operations::change::{Conductor, LONGEST_STOP_S, Step, Wish, check_here};
 use quayside_server::Operator;
@@ -83,6 +85,7 @@ impl Options {
             config,
             to,
             players,
+            without: Vec::new(),
             shards,
             replicas,
             new_authority,
@@ -93,11 +96,18 @@ impl Options {
         };
         players.map_or(Ok(()), |players| check_crowd_fits(&Config::load(&wish.config)?, players))?;
         let first = Conductor::survey(wish.clone())?;
-        let takes_another = !(first.is_last() || dry_run);
-        let mut is_done = change(first, players, dry_run, yes)?;
-        if is_done && takes_another {
-            say("The new gates take players, so the old ones can go.");
-            is_done = change(Conductor::survey(Wish { to: None, ..wish })?, players, dry_run, true)?;
+        let Resized { relieved, outstaying } = first.resized().clone();
+        let advice = advise_on_gates(&first, &outstaying);
+        if let Some(players) = players {
+            let mut last = first.wanted().clone();
+            last.parts.retain(|part, _| !relieved.contains(part));
+            say(&crate::init::report::needs(&last, players));
+        }
+        let is_done = change(first, &advice, dry_run, yes)?;
+        if is_done && !dry_run && !relieved.is_empty() {
+            say("The new sim nodes run, so the old ones can go.");
+            let second = Wish { without: relieved, ..Wish::new(&wish.config, &wish.build)? };
+            change(Conductor::survey(second)?, &[], dry_run, true)?;
         }
         Ok(if is_done { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
@@ -114,11 +124,27 @@ fn check_crowd_fits(config: &Config, players: u32) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Players dial only the gates that their admissions name, and the cluster cannot tell which those are.
+fn advise_on_gates(conductor: &Conductor, outstaying: &[Address]) -> Vec<String> {
+    let [come, go] = conductor.gates_that_come_and_go().map(|it| it.join(", "));
+    let stay = Vec::from_iter(outstaying.iter().map(Address::to_string)).join(", ");
+    let lines = [
+        (&come, format!("Once they run, have your login service list the new gates: {come}.")),
+        (&go, format!("Have your login service stop listing these gates: {go}.")),
+        (
+            &stay,
+            format!(
+                "This crowd has no need of {stay}, but players may know no other gate. Delete them from the file, and run \
+                 `change`, once every player has an admission that names the others."
+            ),
+        ),
+    ];
+    lines.into_iter().filter(|(gates, _)| !gates.is_empty()).map(|(_, line)| line).collect()
+}
+
 /// False if the operator has said no.
-fn change(conductor: Conductor, players: Option<u32>, dry_run: bool, yes: bool) -> anyhow::Result<bool> {
-    if let Some(players) = players.filter(|_| conductor.is_last()) {
-        say(&crate::init::report::needs(conductor.wanted(), players));
-    }
+fn change(conductor: Conductor, advice: &[String], dry_run: bool, yes: bool) -> anyhow::Result<bool> {
+    advice.iter().for_each(|line| say(line));
     if conductor.differences().is_empty() {
         say("The cluster is as its file says, and runs this program.");
         return Ok(true);

@@ -8,7 +8,7 @@ use quayside_cluster::protocol::address::{Group, MachineId};
 use quayside_host::config::{Spare, address};
 use quayside_host::{Config, bundles, keys, misuse};
 use quayside_operations::repair::announce;
-use quayside_server::whereabouts::{Airs, Answers, catch_up};
+use quayside_server::whereabouts::{Airs, Answers, catch_up, check_is_current};
 
 /// For a replica to sync what it has been told.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -51,6 +51,7 @@ impl Options {
         bundles::check_holds_only_copies(&config)?;
         keys::operator_token(&config)?;
         let (filed, answers) = (config.parts.clone(), catch_up(&mut config)?);
+        check_is_current(&config, &answers)?;
         let replace = |(old, host): (u16, &String)| self.replace(&mut config, MachineId(old), host, &answers);
         let new = self.machine.zip(self.host.as_ref()).map(replace).transpose()?;
         // If it is killed after this, `repair` with no machine writes the rest.
@@ -174,7 +175,7 @@ fn make_known(config: &mut Config, mut answers: Answers) -> anyhow::Result<()> {
     let give_up = Instant::now() + PATIENCE;
     loop {
         let mut moves = config.moves();
-        moves.0.retain(|_, post| !config.parts_on(post.machine).any(|it| matches!(it, Address::Log(..))));
+        moves.posts.retain(|_, post| !config.parts_on(post.machine).any(|it| matches!(it, Address::Log(..))));
         if is_most_of_control(config, |it| answers.get(&it).is_some_and(|it| it.knows(&moves))) {
             return Ok(());
         }

@@ -7,8 +7,8 @@ use quayside_cluster::Address;
 use quayside_cluster::protocol::address::ArchiveId;
 use quayside_cluster::protocol::airing::{Airing, Channel};
 use quayside_cluster::repair::Report;
-use quayside_host::Config;
 use quayside_host::config::{Broadcast, Moves, teams};
+use quayside_host::{Config, Misuse, misuse};
 use serde::{Deserialize, Serialize};
 
 use crate::ask::Monitors;
@@ -72,10 +72,24 @@ pub fn catch_up(config: &mut Config) -> anyhow::Result<Answers> {
             );
             askers.into_iter().filter_map(|asker| asker.join().expect("asking does not panic")).collect()
         });
-        let believed = answers.iter().filter(|(part, _)| matches!(part, Address::Log(..)));
-        believed.for_each(|(_, answer)| config.follow(&answer.moves));
+        config.follow_the_latest(believed(&answers));
         if config.moves() == before {
             return Ok(answers);
         }
+    }
+}
+
+fn believed(answers: &Answers) -> impl Iterator<Item = &Moves> + Clone {
+    answers.iter().filter(|(part, _)| matches!(part, Address::Log(..))).map(|(_, answer)| &answer.moves)
+}
+
+/// For whoever is to move a part, after [`catch_up`]. The replicas would ignore a move from an earlier generation's file.
+pub fn check_is_current(config: &Config, answers: &Answers) -> Result<(), Misuse> {
+    match believed(answers).any(|it| it.epoch > config.epoch) {
+        true => Err(misuse!(
+            "{} is from before the cluster's last switch, upgrade or restore; use the file that came of that",
+            config.path.display()
+        )),
+        false => Ok(()),
     }
 }

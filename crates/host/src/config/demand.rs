@@ -7,18 +7,15 @@ use quayside_cluster::protocol::address::{Group, MachineId};
 use quayside_cluster::{Address, Layout};
 
 use super::hosts::{Host, Hosts, Role, spread};
-use super::needs::{fits, of_a_keeper, players_per_thread, working_nodes};
+use super::needs::{PLAYERS_PER_SHARD, fits, of_a_keeper, players_per_thread, working_nodes};
 use super::plan::{MOST_SHARDS, fewest_gates, shards_for};
-use super::{Dealer, Size, teams, threads_for_cores};
+use super::pools::{FEWEST_MACHINES, Pools, Taken};
+use super::{Config, Dealer, Ports, Size, teams, threads_for_cores};
 use crate::{Misuse, misuse};
 
 /// Those of each machine, unless an operator says otherwise.
 pub const USUAL_CORES: u16 = 8;
 pub const FEWEST_NODES: u16 = 4;
-/// Gates are kept apart only if that leaves machines for five replicas.
-const LEFT_BESIDE_GATES: usize = 5;
-/// So many are needed for a lot's three lanes, or for three replicas.
-const FEWEST_MACHINES: usize = 3;
 
 /// For sim nodes and gates together. A larger cluster would take minutes to lay out, and none could run it.
 const MOST_MACHINES: usize = 1000;
@@ -37,9 +34,6 @@ pub struct Demand {
     pub gate_threads: Option<u16>,
 }
 
-/// The machines of each [`Role`], in its order. They may be the same.
-pub(super) type Pools = [Vec<MachineId>; 3];
-
 /// Where every part is to be.
 pub struct Deal {
     pub size: Size,
@@ -47,19 +41,12 @@ pub struct Deal {
     pub parts: Vec<(Address, MachineId)>,
 }
 
-/// The machines that have parts of each [`Role`] already, and those of them that must stay the log's.
-#[derive(Default)]
-pub(super) struct Taken {
-    pub by_role: [BTreeSet<MachineId>; 3],
-    pub fixed: BTreeMap<Address, MachineId>,
-}
-
 /// Enough that `working` are left after the loss of one, or of a zone.
 fn with_slack(working: u32, zones: usize) -> u32 {
     working + if zones >= 3 { working.div_ceil(zones as u32 - 1) } else { 1 }
 }
 
-fn zones_of(hosts: &Hosts) -> usize {
+pub(super) fn zones_of(hosts: &Hosts) -> usize {
     BTreeSet::from_iter(hosts.values().filter_map(|it| it.zone.as_ref())).len()
 }
 
@@ -110,8 +97,16 @@ impl Demand {
         Layout { shards, replicas, directors: 3, archives: 3 }
     }
 
-    /// How many machines each [`Role`] takes, if it has them to itself.
+    /// How many machines each [`Role`] takes, if it has them to itself. They carry any smaller crowd too.
     pub fn machines(&self, zones: usize, replicas: u8) -> [usize; 3] {
+        // Replicas of a shard fewer are fuller, so fewer of them may fit on a machine.
+        let smaller = self.players.saturating_sub(1) / PLAYERS_PER_SHARD * PLAYERS_PER_SHARD;
+        let least = Demand { players: smaller, ..*self }.log_machines(zones, replicas, 0);
+        let log = self.log_machines(zones, replicas, least);
+        [log, self.sims(zones).0, self.gates(zones, u16::MAX.into()).into()]
+    }
+
+    fn log_machines(&self, zones: usize, replicas: u8, at_least: usize) -> usize {
         let layout = self.layout(replicas);
         let is_enough = |&count: &usize| {
             let host =
@@ -128,9 +123,8 @@ impl Demand {
         let most = usize::from(replicas) * (usize::from(layout.shards) + 1);
         let all: f64 =
             teams(layout).concat().into_iter().map(|it| of_a_keeper(it, self.players, layout).cores).sum();
-        let least = ((all / f64::from(self.cores)) as usize).max(replicas.into());
-        let log = (least..most).find(is_enough).unwrap_or(most);
-        [log, self.sims(zones).0, self.gates(zones, u16::MAX.into()).into()]
+        let least = ((all / f64::from(self.cores)) as usize).max(replicas.into()).max(at_least);
+        (least..most).find(is_enough).unwrap_or(most)
     }
 
     /// Five wherever five machines for the log can fail apart.
@@ -154,50 +148,6 @@ impl Demand {
         }
     }
 
-    /// Each role gets machines of its own while there are enough. With fewer, sim nodes go beside the log, and then gates do too.
-    pub(super) fn pools(&self, hosts: &Hosts, replicas: u8, taken: &Taken) -> Result<Pools, Misuse> {
-        let [log, sim, gates] = self.machines(zones_of(hosts), replicas);
-        // Zone after zone, so that each role leaves the next an even choice.
-        let in_turn = spread(hosts, Vec::new(), &Vec::from_iter(hosts.keys().copied()), hosts.len());
-        // Those that are meant for it come first, then those that it has, and then those that no other has.
-        let candidates = |role: Role, others: &[MachineId]| {
-            let is_free = |it: &MachineId| !(hosts[it].roles.is_empty() && others.contains(it));
-            let mut may =
-                Vec::from_iter(in_turn.iter().copied().filter(|it| hosts[it].may(role) && is_free(it)));
-            let is_taken = |it: &MachineId| taken.by_role.iter().any(|by| by.contains(it));
-            may.sort_by_key(|it| {
-                (hosts[it].roles.is_empty(), !taken.by_role[role as usize].contains(it), is_taken(it))
-            });
-            may
-        };
-        let fixed = Vec::from_iter(BTreeSet::from_iter(taken.fixed.values().copied()));
-        let pools = if hosts.values().any(|it| !it.roles.is_empty()) {
-            let log = spread(hosts, fixed, &candidates(Role::Log, &[]), log);
-            let gates = spread(hosts, Vec::new(), &candidates(Role::Gate, &log), gates);
-            let sims = candidates(Role::Sim, &[&log[..], &gates].concat());
-            [log, sims, gates]
-        } else {
-            let (all, wanted) = (hosts.len(), log + sim + gates);
-            let share = if self.gates.is_some() { gates } else { (gates * all).div_ceil(wanted) };
-            let gates = share.max(fewest_gates(self.players, u16::MAX).into()).min(gates);
-            let rest = all.saturating_sub(gates);
-            if rest < LEFT_BESIDE_GATES.max(fixed.len()) {
-                return Ok(Role::ALL.map(|role| candidates(role, &[])));
-            }
-            let share = (log * rest / (log + sim)).clamp(replicas.into(), log).max(fixed.len());
-            let is_shared = rest - share < FEWEST_MACHINES;
-            let log = spread(hosts, fixed, &candidates(Role::Log, &[]), if is_shared { rest } else { share });
-            let gates = spread(hosts, Vec::new(), &candidates(Role::Gate, &log), gates);
-            let sims =
-                if is_shared { log.clone() } else { candidates(Role::Sim, &[&log[..], &gates].concat()) };
-            [log, sims, gates]
-        };
-        match Role::ALL.into_iter().find(|&role| pools[role as usize].is_empty()) {
-            Some(role) => Err(misuse!("no machine has the role `{}`; give it to some", role.name())),
-            None => Ok(pools),
-        }
-    }
-
     /// How many sim nodes and gates there are to be, and the machines that they take.
     pub(super) fn fill(&self, hosts: &Hosts, [log, sims, gates]: &Pools) -> [(u16, Vec<MachineId>); 2] {
         let zones = zones_of(hosts);
@@ -211,10 +161,53 @@ impl Demand {
             .map(|(parts, pool, machines)| (parts, spread(hosts, Vec::new(), pool, machines)))
     }
 
+    /// Moves replicas that have been `dealt` off machines that they would overload. The deal counts parts and not cores, which
+    /// is not close enough where the `fixed` ones were placed for another crowd.
+    pub(super) fn even_out(
+        &self,
+        dealt: &mut [(Address, MachineId)],
+        layout: Layout,
+        hosts: &Hosts,
+        pool: &[MachineId],
+        fixed: &BTreeMap<Address, MachineId>,
+    ) {
+        let cores = |part| of_a_keeper(part, self.players, layout).cores;
+        for nth in 0..dealt.len() {
+            let (part @ Address::Log(group, _), from) = dealt[nth] else { continue };
+            let all = || dealt.iter().copied().chain(fixed.iter().map(|(&part, &machine)| (part, machine)));
+            let load = |machine| all().filter(|it| it.1 == machine).map(|it| cores(it.0)).sum::<f64>();
+            let mates =
+                || all().filter(|it| it.0 != part && matches!(it.0, Address::Log(its, _) if its == group));
+            let will_do = |to: &MachineId| {
+                let in_zone = 1 + mates().filter(|it| hosts[&it.1].zone == hosts[to].zone).count();
+                (hosts[to].zone == hosts[&from].zone || 2 * in_zone < layout.replicas.into())
+                    && mates().all(|it| it.1 != *to)
+                    && fits(load(*to) + cores(part), self.cores)
+            };
+            if !fits(load(from), self.cores) {
+                dealt[nth].1 = pool.iter().copied().find(will_do).unwrap_or(from);
+            }
+        }
+    }
+
+    /// Of the ways to share the machines out, it takes the first that lacks least.
     pub fn deal(&self, hosts: &Hosts) -> Result<Deal, Misuse> {
         self.check()?;
         let layout = self.layout(self.replicas_on(hosts)?);
-        let mut pools = self.pools(hosts, layout.replicas, &Taken::default())?;
+        let names = vec!["host".to_owned(); hosts.keys().last().map_or(0, |last| last.index() + 1)];
+        let flaws = |deal: &Deal| {
+            let mut config = Config::new(Default::default(), layout);
+            let is_placed = config.place_as_dealt(deal, Ports::on_hosts(&names, 1), hosts).is_ok();
+            let load = config.under(self.players);
+            let is_valid = is_placed && config.validate().is_ok();
+            (!is_valid, load.fatal_losses().len(), !load.lacks(self.cores).is_empty())
+        };
+        let ways = self.pools(hosts, layout.replicas, &Taken::default())?;
+        let deals = ways.into_iter().map(|pools| self.deal_among(hosts, layout, pools));
+        Ok(deals.min_by_key(flaws).expect("there is a way"))
+    }
+
+    fn deal_among(&self, hosts: &Hosts, layout: Layout, mut pools: Pools) -> Deal {
         // Whoever names a machine for the log means it to be used.
         let named = Vec::from_iter(hosts.keys().copied().filter(|it| hosts[it].roles.contains(&Role::Log)));
         pools[0] = spread(hosts, std::mem::take(&mut pools[0]), &named, usize::MAX);
@@ -238,7 +231,7 @@ impl Demand {
             parts.extend(dealer.deal_among(size.gates(), &gates_on));
             parts.extend(dealer.deal_among(size.sims(), &sims));
         }
-        Ok(Deal { size, layout, parts })
+        Deal { size, layout, parts }
     }
 }
 

@@ -4,13 +4,19 @@ pub mod address;
 mod broadcast;
 mod by_machine;
 mod demand;
+mod epoch;
 mod hosts;
+#[cfg(test)]
+mod layout_properties;
 mod moves;
 mod needs;
 mod plan;
+mod pools;
 mod relayout;
 mod resize;
 mod retention;
+#[cfg(test)]
+mod search;
 #[cfg(test)]
 mod sizing_tests;
 mod store_place;
@@ -19,7 +25,6 @@ mod venue;
 mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::io::ErrorKind;
 use std::net::IpAddr;
 use std::num::{NonZeroU8, NonZeroU16};
@@ -33,10 +38,12 @@ use serde::{Deserialize, Serialize};
 
 pub use self::broadcast::{Broadcast, keep_apart};
 pub use self::demand::{Deal, Demand, FEWEST_NODES, USUAL_CORES};
+pub use self::epoch::Epoch;
 pub use self::hosts::{Host, Hosts, Role};
 pub use self::moves::{Moves, OWN_POST, Spare};
 pub use self::needs::{Load, MOST_MODELLED, Needs};
 pub use self::plan::{Ports, Size, threads_for_cores};
+pub use self::resize::Resized;
 pub use self::retention::{Age, Retention, WhenFull};
 pub use self::store_place::{Sharing, StorePlace};
 pub use self::zones::{Dealer, numbered_zones};
@@ -55,6 +62,9 @@ pub struct Config {
     /// See [`Config::at_home`].
     #[serde(skip)]
     pub home: Option<PathBuf>,
+    /// Marks the generation that this file is for. Moves that were made under an earlier mark do not count.
+    #[serde(default, skip_serializing_if = "Epoch::is_first")]
+    pub epoch: Epoch,
     /// The folder of certificates and keys.
     pub keys: PathBuf,
     /// Where the archives put history: a folder, or a URL such as `s3://bucket/prefix`.
@@ -186,6 +196,7 @@ impl Config {
         let (keys, store) = ("keys".into(), DEFAULT_STORE.into());
         Config {
             path,
+            epoch: Epoch::default(),
             keys,
             store,
             capacity: None,
@@ -212,11 +223,7 @@ impl Config {
     /// holds the layout that a world cannot go on without.
     pub fn save(&self) -> anyhow::Result<()> {
         self.validate().map_err(Misuse)?;
-        let file = behind_links(&self.path);
-        let draft = file.with_extension("draft");
-        fs::write(&draft, toml::to_string(self)?)?;
-        fs::File::open(&draft)?.sync_data()?;
-        Ok(Files::real().rename(&draft, &file)?)
+        Ok(Files::real().replace(&behind_links(&self.path), toml::to_string(self)?.as_bytes())?)
     }
 
     pub fn post(&self, part: Address) -> Result<&Post, Misuse> {

@@ -2,6 +2,9 @@
 //!
 //! A post lists those that it replaces. Of two with the same origin the one with the longer list holds, so copies of the
 //! file need not be kept alike, and news of moves may come in any order.
+//!
+//! Moves count only in the generation in which they were made, which their [`Epoch`] names. A new generation's disks are
+//! where its file says, whatever a machine remembers.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -12,7 +15,7 @@ use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
 use serde::{Deserialize, Serialize};
 
-use super::{Config, Listen, Post, address, by_name, teams};
+use super::{Config, Epoch, Listen, Post, address, by_name, teams};
 use crate::files::Files;
 use crate::home::Home;
 use crate::{Misuse, misuse};
@@ -37,7 +40,12 @@ pub struct Spare {
 
 /// The posts that replace others.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Moves(#[serde(with = "by_name")] pub BTreeMap<Address, Post>);
+pub struct Moves {
+    #[serde(default)]
+    pub epoch: Epoch,
+    #[serde(flatten, with = "by_name")]
+    pub posts: BTreeMap<Address, Post>,
+}
 
 impl Post {
     /// The `inner` that the part had before any move. So a copy of a cluster at other addresses ignores its original's moves.
@@ -58,13 +66,18 @@ impl Moves {
         serde_json::to_vec(self).expect("it is plain data")
     }
 
-    /// Returns the parts of which `others` had news.
+    /// Returns the parts of which `others` had news. Those of a later generation replace all that was known.
     pub fn merge(&mut self, others: Moves) -> Vec<Address> {
+        if others.epoch < self.epoch {
+            return Vec::new();
+        } else if others.epoch > self.epoch {
+            *self = Moves { epoch: others.epoch, posts: BTreeMap::new() };
+        }
         let is_news = |(part, post): &(Address, Post)| {
-            self.0.get(part).is_none_or(|known| post.supersedes(known) || post.origin() != known.origin())
+            self.posts.get(part).is_none_or(|known| post.supersedes(known) || post.origin() != known.origin())
         };
-        let news = Vec::from_iter(others.0.into_iter().filter(is_news));
-        self.0.extend(news.iter().cloned());
+        let news = Vec::from_iter(others.posts.into_iter().filter(is_news));
+        self.posts.extend(news.iter().cloned());
         news.into_iter().map(|(part, _)| part).collect()
     }
 
@@ -81,7 +94,9 @@ impl Moves {
     /// Adds them to those, and syncs. All of a machine's processes may do so at once.
     pub fn save(&self, home: &Path) -> io::Result<()> {
         let (_lock, mut all) = (lock(home)?, Moves::read(home)?);
-        match all.merge(self.clone()).is_empty() {
+        let before = all.clone();
+        all.merge(self.clone());
+        match all == before {
             true => Files::real().sync_name(&home.join(FILE)),
             false => Files::real().replace(&home.join(FILE), &all.to_json()),
         }
@@ -91,7 +106,7 @@ impl Moves {
     pub fn try_saving(home: &Path) -> io::Result<()> {
         let (_lock, trial) = (lock(home)?, home.join(FILE).with_extension("trial"));
         Files::real().replace(&trial, &[b' '; TRIAL_BYTES])?;
-        std::fs::remove_file(trial)
+        Files::real().remove(&trial)
     }
 }
 
@@ -104,12 +119,19 @@ fn lock(home: &Path) -> io::Result<File> {
 impl Config {
     pub fn moves(&self) -> Moves {
         let moved = self.parts.iter().filter(|(_, post)| !post.replaces.is_empty());
-        Moves(moved.map(|(&part, post)| (part, post.clone())).collect())
+        Moves { epoch: self.epoch, posts: moved.map(|(&part, post)| (part, post.clone())).collect() }
     }
 
     /// A move that the file has already is only confirmed, as its settings may have been edited there since.
+    ///
+    /// An older file is taken for one of their generation, unless it has a move that they lack. That must not be passed on.
     pub fn follow(&mut self, moves: &Moves) {
-        for (part, post) in &moves.0 {
+        if moves.epoch < self.epoch {
+            return;
+        } else if moves.clone().merge(Moves { epoch: moves.epoch, ..self.moves() }).is_empty() {
+            self.epoch = moves.epoch;
+        }
+        for (part, post) in &moves.posts {
             if let Some(known) = self.parts.get_mut(part).filter(|known| post.supersedes(known)) {
                 if (&known.inner, &known.replaces) == (&post.inner, &post.replaces) {
                     (known.machine, known.is_pending) = (post.machine, post.is_pending);
@@ -120,13 +142,21 @@ impl Config {
         }
     }
 
+    /// Follows those of the latest generation among them.
+    pub fn follow_the_latest<'a>(&mut self, all: impl Iterator<Item = &'a Moves> + Clone) {
+        let latest = all.clone().map(|it| it.epoch).max();
+        all.filter(|it| Some(it.epoch) == latest).for_each(|moves| self.follow(moves));
+    }
+
     /// As the machine with this data folder knows it. Moves that its parts hear of are kept there too.
     pub fn at_home(mut self, home: &Path) -> Result<Config, Misuse> {
         let advice = "remove it, and the other machines will tell this one what it held";
+        let mut known = Vec::new();
         for folder in self.folders_with_moves(home) {
             let cannot = |why| misuse!("cannot read {}: {why}; {advice}", folder.join(FILE).display());
-            self.follow(&Moves::read(&folder).map_err(cannot)?);
+            known.push(Moves::read(&folder).map_err(cannot)?);
         }
+        self.follow_the_latest(known.iter());
         Ok(Config { home: Some(home.into()), ..self })
     }
 
@@ -137,27 +167,27 @@ impl Config {
         disks.filter(|it| it.join(FILE).exists()).chain([home.into()]).collect()
     }
 
-    /// For a new generation. No process of an earlier one is let in, so no move has anybody left to shut out.
-    pub fn settle_moves(&mut self) {
+    /// Makes it the file of a new generation. No process of an earlier one is let in, so no move has anybody left to shut out.
+    pub fn open_epoch(&mut self) {
+        self.epoch = self.epoch.next();
         self.parts.values_mut().for_each(|post| post.is_pending = false);
     }
 
-    /// For new folders of all replicas, which are in `disks`. So the moves reach machines that have only an older file.
+    /// For new folders of all replicas, which are in `disks`. So the moves, and the end of all earlier ones, reach machines
+    /// that have only an older file.
     pub fn enclose_moves(&self, disks: &Path) -> io::Result<()> {
-        let moves = self.moves();
-        let mut replicas =
-            self.parts.keys().filter(|it| matches!(it, Address::Log(..)) && !moves.0.is_empty());
-        replicas.try_for_each(|it| {
-            Files::real().replace(&disks.join(it.to_string()).join(FILE), &moves.to_json())
-        })
+        let json = self.moves().to_json();
+        let mut replicas = self.parts.keys().filter(|it| matches!(it, Address::Log(..)));
+        replicas.try_for_each(|it| Files::real().replace(&disks.join(it.to_string()).join(FILE), &json))
     }
 
     /// Makes a machine forget the moves of parts that this file lacks, lest they hold for new parts of those names.
     pub fn forget_moves_of_the_removed(&self, home: &Path) -> io::Result<()> {
         for folder in self.folders_with_moves(home) {
-            if Moves::read(&folder).is_ok_and(|it| it.0.keys().any(|part| !self.parts.contains_key(part))) {
+            if Moves::read(&folder).is_ok_and(|it| it.posts.keys().any(|part| !self.parts.contains_key(part)))
+            {
                 let (_lock, mut all) = (lock(&folder)?, Moves::read(&folder)?);
-                all.0.retain(|part, _| self.parts.contains_key(part));
+                all.posts.retain(|part, _| self.parts.contains_key(part));
                 Files::real().replace(&folder.join(FILE), &all.to_json())?;
             }
         }

@@ -7,7 +7,7 @@ use std::iter::Sum;
 use quayside_cluster::protocol::address::{Group, MachineId};
 use quayside_cluster::{Address, Layout};
 
-use super::{Config, threads_for_cores};
+use super::{Config, Role, threads_for_cores};
 use crate::config::{Sharing, StorePlace};
 
 /// The crowd for which the figures were measured.
@@ -98,6 +98,7 @@ pub struct Load<'a> {
     gates: (u32, u32),
     nodes: (u32, u32),
     keeps_copies: bool,
+    is_by_zone: bool,
 }
 
 impl Config {
@@ -116,7 +117,7 @@ impl Config {
             (count(|it| matches!(it, Address::Gate(_))), count(|it| matches!(it, Address::Sim(_))));
         let keeps_copies =
             StorePlace::of(self).is_ok_and(|store| Sharing::of(self, &store) != Sharing::Shared);
-        Load { config: self, players, gates, nodes, keeps_copies }
+        Load { config: self, players, gates, nodes, keeps_copies, is_by_zone: by_zone }
     }
 }
 
@@ -161,9 +162,23 @@ impl Load<'_> {
         self.config.parts_on(machine).map(|part| self.of_part(part)).sum()
     }
 
+    /// Each machine or zone that has all of the gates, or all of the sim nodes, in words.
+    pub(super) fn fatal_losses(&self) -> Vec<String> {
+        let fatal = |(role, name): (Role, &str)| {
+            let posts = self.config.parts.iter().filter(|(part, _)| Role::of(**part) == role);
+            let mut places = posts.map(|(_, post)| match &post.zone {
+                Some(zone) if self.is_by_zone => format!("zone {zone}"),
+                _ => format!("machine {}", post.machine.0),
+            });
+            let first = places.next()?;
+            places.all(|it| it == first).then(|| format!("no {name} would be left after the loss of {first}"))
+        };
+        [(Role::Gate, "gate"), (Role::Sim, "sim node")].into_iter().filter_map(fatal).collect()
+    }
+
     /// Why the cluster would not carry its crowd on machines of so many cores. It is empty if it would.
     pub fn lacks(&self, cores: u16) -> Vec<String> {
-        let (config, mut lacks) = (self.config, Vec::new());
+        let (config, mut lacks) = (self.config, self.fatal_losses());
         let shards = self.players.div_ceil(PLAYERS_PER_SHARD);
         if u32::from(config.layout.shards) < shards {
             lacks.push(format!("the log needs {shards} shards, and has {}", config.layout.shards));

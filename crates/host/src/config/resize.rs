@@ -5,73 +5,137 @@ use std::collections::{BTreeMap, BTreeSet};
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::{GateId, Group, MachineId, NodeId};
 
-use super::demand::{Taken, deal_the_log};
+use super::demand::deal_the_log;
+use super::pools::{Pools, Taken};
 use super::{Config, Demand, Host, Hosts, Listen, Post, Role, USUAL_CORES, address};
 use crate::{Misuse, misuse};
+
+/// What is left to do after [`Config::resize`].
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Resized {
+    /// Sim nodes that are still in the file, to carry the show until the new ones run. A second change removes them.
+    pub relieved: Vec<Address>,
+    /// Gates that the crowd does not need where they are. They stay, as only the operator knows when players have been told of others.
+    pub outstaying: Vec<Address>,
+}
+
+fn is_of_a_shard(part: Address) -> bool {
+    matches!(part, Address::Log(Group::Shard(_), _))
+}
 
 impl Config {
     pub fn cores(&self) -> u16 {
         self.machine_cores.map_or(USUAL_CORES, u16::from)
     }
 
-    /// It uses the machines that are `running`, and refuses if those would not carry the crowd. Players need a gate that they know,
-    /// so if none would stay the old ones are left in, and it gives false: they go when it is called again.
+    /// It uses the machines that are `running`, and refuses if those would not carry the crowd. It moves shards' replicas
+    /// only if there are to be other shards, or if the crowd would not fit otherwise and no number of `shards` is asked for.
     pub fn resize(
         &mut self,
         players: u32,
         shards: Option<u8>,
         running: &BTreeSet<MachineId>,
-    ) -> Result<bool, Misuse> {
+    ) -> Result<Resized, Misuse> {
         if self.is_on_one_computer() {
             return Err(misuse!("on one computer, start `up` again with --players and --nodes"));
         }
-        let old = self.clone();
+        let old = &self.clone();
         let gate_threads = old.parts.values().filter_map(|it| Some(u16::from(it.threads?.get()))).min();
-        let demand = Demand { cores: self.cores(), shards, gate_threads, ..Demand::new(players) };
+        let demand = Demand { cores: old.cores(), shards, gate_threads, ..Demand::new(players) };
         demand.check()?;
-        self.layout.shards = demand.layout(old.layout.replicas).shards;
-        // Other shards take a switch, which gives every replica a new disk anyway.
-        let keeps_shards = self.layout == old.layout;
-        self.parts.retain(|part, _| keeps_shards || !matches!(part, Address::Log(Group::Shard(_), _)));
+        let keeps_shards = demand.layout(old.layout.replicas).shards == old.layout.shards;
+        let lay_out = |keeps_replicas| old.laid_out_for(demand, running, keeps_replicas);
+        *self = match lay_out(keeps_shards) {
+            Err(_) if keeps_shards && shards.is_none() => lay_out(false)?,
+            Err(why) if keeps_shards && lay_out(false).is_ok() => {
+                return Err(misuse!(
+                    "the shards' replicas must be spread over more machines, which takes a switch; leave out --shards. \
+                     As they are, {why}"
+                ));
+            }
+            new => new?,
+        };
+        self.remember(old);
 
-        let mut taken = Taken::default();
-        old.parts
-            .iter()
-            .for_each(|(&part, post)| _ = taken.by_role[Role::of(part) as usize].insert(post.machine));
-        let keepers = self.parts.iter().filter(|(part, _)| Role::of(**part) == Role::Log);
+        let serving = |role| {
+            let parts = old
+                .parts
+                .iter()
+                .filter(move |(part, post)| Role::of(**part) == role && running.contains(&post.machine));
+            parts.map(|(&part, _)| part)
+        };
+        let is_gone = |part: &Address| !self.parts.contains_key(part);
+        // The login service has listed the eldest gates for longest.
+        let outstaying = Vec::from_iter(serving(Role::Gate).take(self.gates().count()).filter(is_gone));
+        let has_new_nodes =
+            self.parts.keys().any(|it| Role::of(*it) == Role::Sim && !old.parts.contains_key(it));
+        let keeps_the_log = self.layout == old.layout
+            && self.parts.iter().all(|(part, post)| !is_of_a_shard(*part) || old.parts[part] == *post);
+        let relieved =
+            Vec::from_iter(serving(Role::Sim).filter(|it| has_new_nodes && keeps_the_log && is_gone(it)));
+        self.parts.extend(outstaying.iter().chain(&relieved).map(|part| (*part, old.parts[part].clone())));
+        self.validate().map_err(Misuse).map(|()| Resized { relieved, outstaying })
+    }
+
+    /// By the first way to share the machines out that carries the crowd. If none does, the error is that of the first.
+    fn laid_out_for(
+        &self,
+        demand: Demand,
+        running: &BTreeSet<MachineId>,
+        keeps_replicas: bool,
+    ) -> Result<Config, Misuse> {
+        let (mut base, mut taken) = (self.clone(), Taken::default());
+        base.layout.shards = demand.layout(self.layout.replicas).shards;
+        base.parts.retain(|&part, _| keeps_replicas || !is_of_a_shard(part));
+        self.parts.iter().for_each(|(&part, post)| taken.by_role[Role::of(part) as usize].push(post.machine));
+        let keepers = base.parts.iter().filter(|(part, _)| Role::of(**part) == Role::Log);
         taken.fixed = keepers.map(|(&part, post)| (part, post.machine)).collect();
-        let hosts = old.hosts_among(running, &taken);
-        let pools = demand.pools(&hosts, old.layout.replicas, &taken)?;
+        let hosts = self.hosts_among(running, &taken);
+        let lay_out = |pools: Pools| {
+            let mut new = base.clone();
+            new.fill_pools(demand, &pools, &hosts, &taken, self)?;
+            new.check_carries(demand, hosts.len()).map(|()| new)
+        };
+        let mut outcomes = demand.pools(&hosts, self.layout.replicas, &taken)?.into_iter().map(lay_out);
+        outcomes.next().expect("there is a way").or_else(|why| outcomes.find_map(Result::ok).ok_or(why))
+    }
+
+    fn fill_pools(
+        &mut self,
+        demand: Demand,
+        pools: &Pools,
+        hosts: &Hosts,
+        taken: &Taken,
+        old: &Config,
+    ) -> Result<(), Misuse> {
         if pools[0].len() < old.layout.replicas.into() {
             return Err(misuse!("too few of the log's machines run"));
         }
-        for (part, machine) in deal_the_log(self.layout, &hosts, &pools[0], &taken.fixed) {
+        let mut dealt = deal_the_log(self.layout, hosts, &pools[0], &taken.fixed);
+        demand.even_out(&mut dealt, self.layout, hosts, &pools[0], &taken.fixed);
+        for (part, machine) in dealt {
             match old.parts.get(&part).filter(|post| post.machine == machine) {
                 Some(post) => _ = self.parts.insert(part, post.clone()),
-                None => self.add_on(part, machine, &hosts[&machine], &old)?,
+                None => self.add_on(part, machine, &hosts[&machine], old)?,
             }
         }
-        for (role, (count, machines)) in [Role::Sim, Role::Gate].into_iter().zip(demand.fill(&hosts, &pools))
-        {
-            self.refill(role, count.into(), &machines, &hosts, &old)?;
+        for (role, (count, machines)) in [Role::Sim, Role::Gate].into_iter().zip(demand.fill(hosts, pools)) {
+            self.refill(role, count.into(), &machines, hosts, old)?;
         }
-        let lacks = self.under(players).lacks(demand.cores);
-        if !lacks.is_empty() {
-            let [log, sim, gate] = demand.machines(old.zones().len(), old.layout.replicas);
-            return Err(misuse!(
-                "the {} machines that answer would not carry {players} players: {}. That takes {log} for the log, {sim} for sim \
-                 nodes and {gate} for gates. Start more, or add some as docs/changing.md says",
-                hosts.len(),
-                lacks.join("; ")
-            ));
+        self.validate().map_err(Misuse)
+    }
+
+    fn check_carries(&self, demand: Demand, machines: usize) -> Result<(), Misuse> {
+        let (players, lacks) = (demand.players, self.under(demand.players).lacks(demand.cores));
+        if lacks.is_empty() {
+            return Ok(());
         }
-        let keeps_a_gate = old.gates().any(|(gate, _)| self.parts.contains_key(&gate));
-        if !keeps_a_gate {
-            let serving = old.gates().filter(|(gate, _)| running.contains(&old.parts[gate].machine));
-            self.parts.extend(serving.map(|(gate, _)| (gate, old.parts[&gate].clone())));
-        }
-        self.remember(&old);
-        self.validate().map_err(Misuse).map(|()| keeps_a_gate)
+        let [log, sim, gate] = demand.machines(self.zones().len(), self.layout.replicas);
+        Err(misuse!(
+            "the {machines} machines that answer would not carry {players} players: {}. That takes {log} for the log, {sim} for sim \
+             nodes and {gate} for gates. Start more, or add some as docs/changing.md says",
+            lacks.join("; ")
+        ))
     }
 
     /// A spare is left to its own work.
@@ -87,7 +151,8 @@ impl Config {
         machines.map(host).collect()
     }
 
-    /// Leaves so many parts of a role, spread evenly over these machines. No new one has the name of an `old` one.
+    /// Leaves so many parts of a role, spread evenly over these machines. No new one has the name of an `old` one, and new
+    /// gates are numbered after all of those, so that a gate's number tells its age.
     fn refill(
         &mut self,
         role: Role,
@@ -105,8 +170,9 @@ impl Config {
         let name = |number| {
             if role == Role::Gate { Address::Gate(GateId(number)) } else { Address::Sim(NodeId(number)) }
         };
-        let names = (0..=u16::MAX).map(name).filter(|it| !old.parts.contains_key(it));
-        let places = room.into_iter().flat_map(|(machine, room)| std::iter::repeat_n(machine, room));
+        let is_too_low = |it: &Address| role == Role::Gate && old.gates().any(|(gate, _)| *it < gate);
+        let names = (0..=u16::MAX).map(name).filter(|it| !old.parts.contains_key(it) && !is_too_low(it));
+        let places = machines.iter().flat_map(|machine| std::iter::repeat_n(*machine, room[machine]));
         names.zip(places).try_for_each(|(part, machine)| self.add_on(part, machine, &hosts[&machine], old))
     }
 

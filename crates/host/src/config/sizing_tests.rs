@@ -7,13 +7,13 @@ use quayside_cluster::protocol::address::MachineId;
 
 use super::*;
 
-fn hosts(count: usize, zones: usize) -> Hosts {
+pub(super) fn hosts(count: usize, zones: usize) -> Hosts {
     // Listed zone by zone, as an operator would.
     let zone = |nth: usize| (zones > 0).then(|| format!("zone{}", nth * zones / count));
     (0..count).map(|nth| (MachineId(nth as u16), Host { zone: zone(nth), ..Host::default() })).collect()
 }
 
-fn laid_out(demand: Demand, hosts: &Hosts) -> Config {
+pub(super) fn laid_out(demand: Demand, hosts: &Hosts) -> Config {
     let (deal, names) =
         (demand.deal(hosts).unwrap(), Vec::from_iter(hosts.keys().map(|it| format!("h{}", it.0))));
     let mut config = Config::new("cluster.toml".into(), deal.layout);
@@ -24,7 +24,7 @@ fn laid_out(demand: Demand, hosts: &Hosts) -> Config {
     config
 }
 
-fn enough_for(demand: Demand, zones: usize) -> Hosts {
+pub(super) fn enough_for(demand: Demand, zones: usize) -> Hosts {
     hosts(demand.machines(zones, 5).iter().sum(), zones)
 }
 
@@ -32,13 +32,13 @@ fn roles_on(config: &Config, machine: MachineId) -> BTreeSet<Role> {
     config.parts_on(machine).map(Role::of).collect()
 }
 
-fn count(config: &Config, role: Role) -> usize {
+pub(super) fn count(config: &Config, role: Role) -> usize {
     config.parts.keys().filter(|&&part| Role::of(part) == role).count()
 }
 
-fn resized(config: &Config, players: u32) -> Config {
+pub(super) fn resized(config: &Config, players: u32) -> Config {
     let mut new = config.clone();
-    assert!(new.resize(players, None, &config.machines_and_idle_ones()).unwrap());
+    let Resized { relieved, .. } = new.resize(players, None, &config.machines_and_idle_ones()).unwrap();
     let addresses = Vec::from_iter(
         new.parts
             .values()
@@ -46,6 +46,7 @@ fn resized(config: &Config, players: u32) -> Config {
             .flatten(),
     );
     assert_eq!(BTreeSet::from_iter(&addresses).len(), addresses.len(), "two parts share a port");
+    new.parts.retain(|part, _| !relieved.contains(part));
     new
 }
 
@@ -147,13 +148,16 @@ fn a_cluster_is_not_grown_on_machines_that_are_off() {
 }
 
 #[test]
-fn gates_that_leave_the_log_go_only_once_the_new_ones_are_there() {
+fn gates_that_leave_the_log_go_only_when_the_operator_deletes_them() {
     let mut config = laid_out(Demand::new(2000), &hosts(5, 0));
     config.supervise(&Vec::from_iter((0..14).map(|it| format!("h{it}"))), 7400);
     let old = config.clone();
-    assert!(!config.resize(5000, None, &config.machines_and_idle_ones()).unwrap());
-    assert!(old.gates().all(|(gate, _)| config.parts[&gate] == old.parts[&gate]));
-    let last = resized(&config, 5000);
+    let Resized { outstaying, .. } = config.resize(5000, None, &config.machines_and_idle_ones()).unwrap();
+    assert_eq!(outstaying, Vec::from_iter(old.gates().map(|it| it.0)));
+    let mut again = resized(&resized(&config, 5000), 5000);
+    assert!(old.gates().all(|(gate, _)| again.parts[&gate] == old.parts[&gate]));
+    again.parts.retain(|part, _| !outstaying.contains(part));
+    let last = resized(&again, 5000);
     assert!(last.gates().count() == 3 && last.gates().all(|(gate, _)| last.parts[&gate].machine.0 >= 5));
 }
 

@@ -71,7 +71,7 @@ impl Mover {
         for part in Vec::from_iter(pending_on(config, machine)) {
             let Address::Log(group, replica) = part else { continue };
             let knows = |other: &Address| {
-                answers.get(other).is_some_and(|it| it.moves.0.get(&part) == Some(&config.parts[&part]))
+                answers.get(other).is_some_and(|it| it.moves.posts.get(&part) == Some(&config.parts[&part]))
             };
             let others = config.layout.replicas_of(group).filter(|&other| other != part);
             // Only those count who have synced the move, and so refuse the old process.

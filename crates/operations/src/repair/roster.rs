@@ -14,7 +14,7 @@ use quayside_host::config::{Moves, Post};
 use quayside_host::home::Home;
 use quayside_host::process::at_once;
 use quayside_server::mesh::{AskExcuse, ask_to_excuse};
-use quayside_server::whereabouts::{Answers, catch_up};
+use quayside_server::whereabouts::{Answers, catch_up, check_is_current};
 
 use super::announce;
 use super::folders::{check_disk, make_ready_for};
@@ -54,6 +54,7 @@ impl Lookout {
         }
         let mut newer = config.clone();
         let answers = catch_up(&mut newer)?;
+        check_is_current(&newer, &answers)?;
         let had = Vec::from_iter(newer.parts_on(machine));
         let wishes = self.mover.look(self.began.elapsed(), &mut newer, machine, &answers);
         if wishes.excuses.iter().any(|part| !had.contains(part)) {
@@ -74,7 +75,7 @@ impl Lookout {
         self.ask_for_excuses(config, &answers);
         if is_spare {
             let mut own = config.moves();
-            own.0.retain(|part, post| post.machine == machine && !matches!(part, Address::Log(..)));
+            own.posts.retain(|part, post| post.machine == machine && !matches!(part, Address::Log(..)));
             announce(config, &own, &answers)?;
         }
         Ok(self.wishes.may_start)
@@ -122,7 +123,8 @@ impl Roster {
                     tracing::warn!("cannot look for parts that have moved, or must: {error:#}");
                     false
                 });
-                told.0.retain(|part, _| config.parts.contains_key(part));
+                told.posts.retain(|part, _| config.parts.contains_key(part));
+                told.epoch = config.epoch;
                 let (mut news, waited) = (told.merge(config.moves()), held.clone());
                 held.retain(|part| config.parts.contains_key(part) && !news.contains(part));
                 if may_start {

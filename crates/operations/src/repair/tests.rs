@@ -59,7 +59,7 @@ fn takes_over(mut config: Config, spare: usize, missing: u16) -> Option<(u64, Co
     let (mut mover, me) = (Mover::default(), config.spares[spare].clone());
     let after = (0..200).find(|&after| {
         mover.look(Duration::from_secs(after), &mut config, me.machine, &answers);
-        !config.moves().0.is_empty()
+        !config.moves().posts.is_empty()
     });
     Some((after?, config))
 }

@@ -208,6 +208,8 @@ impl Options {
             config.spares.push(Spare { machine, zone, host, first_port: self.first_port });
         }
         config.supervise(&all, self.first_port);
+        // The machines may have served another world.
+        config.open_epoch();
         let is_alone = |&gate: &_| {
             Role::of(gate) == Role::Gate && config.parts_on(config.parts[&gate].machine).count() == 1
         };

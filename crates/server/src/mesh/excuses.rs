@@ -43,7 +43,7 @@ impl Excuses {
     pub fn take_news(&mut self, me: Address, known: &Moves) -> Vec<Excuse> {
         let Address::Log(group, _) = me else { return Vec::new() };
         let is_over = |&replica: &ReplicaId, &mut replaces: &mut usize| {
-            let post = known.0.get(&Address::Log(group, replica));
+            let post = known.posts.get(&Address::Log(group, replica));
             post.is_some_and(|post| (post.replaces.len(), !post.is_pending) > (replaces, false))
         };
         let mut news = Vec::new();

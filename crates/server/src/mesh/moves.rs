@@ -36,11 +36,12 @@ impl KnownMoves {
             known: config.moves(),
             saved: Arc::default(),
             home: config.home.clone(),
-            have_changed: false,
+            // The monitor tells of the epoch, even if nothing has moved.
+            have_changed: true,
             excuses: Excuses::default(),
             told: Vec::new(),
         };
-        if !moves.known.0.is_empty() {
+        if !moves.known.posts.is_empty() {
             moves.publish(me);
         }
         moves
@@ -62,7 +63,7 @@ impl KnownMoves {
     }
 
     fn is_saved(&self, part: Address) -> bool {
-        self.saved.lock().expect("no holder panics").0.get(&part) == self.known.0.get(&part)
+        self.saved.lock().expect("no holder panics").posts.get(&part) == self.known.posts.get(&part)
     }
 }
 
@@ -73,7 +74,7 @@ fn are_of_one_group(one: Address, other: Address) -> bool {
 impl Mesh {
     /// Where this part now runs, once its machine has noted that it is not here.
     pub fn successor(&self) -> Option<&str> {
-        let post = self.moves.known.0.get(&self.hello.from)?;
+        let post = self.moves.known.posts.get(&self.hello.from)?;
         let is_ours = (fingerprint(&post.inner), post.replaces.len()) == (self.hello.place, self.hello.moves);
         (!is_ours && self.moves.is_saved(self.hello.from)).then_some(&post.inner)
     }
@@ -81,7 +82,7 @@ impl Mesh {
     /// All that it knows of, once that has changed and been synced.
     pub fn take_moves(&mut self) -> Option<Moves> {
         let moves = &mut self.moves;
-        let is_news = moves.have_changed && moves.known.0.keys().all(|&part| moves.is_saved(part));
+        let is_news = moves.have_changed && moves.known.posts.keys().all(|&part| moves.is_saved(part));
         moves.have_changed &= !is_news;
         is_news.then(|| moves.known.clone())
     }
@@ -94,17 +95,17 @@ impl Mesh {
 
     /// Takes in what a replica has told.
     pub fn hear_of_moves(&mut self, json: &[u8]) {
-        let (me, Ok(Moves(mut theirs))) = (self.hello.from, serde_json::from_slice(json)) else { return };
-        theirs.retain(|&part, post| {
+        let (me, Ok(mut theirs)) = (self.hello.from, serde_json::from_slice::<Moves>(json)) else { return };
+        theirs.posts.retain(|&part, post| {
             !post.replaces.is_empty() && self.directory.has_origin(part, post.origin())
         });
-        let news = self.moves.known.merge(Moves(theirs));
+        let news = if theirs.posts.is_empty() { Vec::new() } else { self.moves.known.merge(theirs) };
         if news.is_empty() {
             return;
         }
         self.moves.publish(me);
         for &part in &news {
-            let inner = &self.moves.known.0[&part].inner;
+            let inner = &self.moves.known.posts[&part].inner;
             tracing::info!("{part} has moved to {inner}");
             self.directory.note_move(part, inner);
         }
@@ -142,7 +143,7 @@ impl Mesh {
             self.hear_of_moves(&told);
         }
         let Some(link) = self.links.get_mut(slot) else { return true };
-        let (me, known) = (self.hello.from, &self.moves.known.0);
+        let (me, known) = (self.hello.from, &self.moves.known.posts);
         let holds = |part, place, moves| {
             known
                 .get(&part)

@@ -188,7 +188,10 @@ impl Upgrade<'_> {
             check_is_no_stand_in(&ours, &store, old, &config)?;
         }
 
-        if !self.keeps_the_layout(&config) {
+        config.open_epoch();
+        if self.keeps_the_layout(&config) {
+            config.save_epoch()?;
+        } else {
             anyhow::ensure!(
                 !config.path.is_symlink(),
                 misuse!(
@@ -206,7 +209,6 @@ impl Upgrade<'_> {
             }
         }
         generation.prepare_disks(&config, &new.disks())?;
-        config.settle_moves();
         config.enclose_moves(&new.disks())?;
         let stays = is_in_place(old, &config);
         let destination = if stays { Destination::Here(old) } else { Destination::TheirHosts(old) };

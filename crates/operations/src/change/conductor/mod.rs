@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
-use quayside_host::config::Moves;
+use quayside_host::config::{Moves, Resized};
 use quayside_host::home::Home;
 use quayside_host::process::at_once;
 use quayside_host::{Config, bundles, keys, misuse};
@@ -24,7 +24,7 @@ use super::draft::{Draft, Originals, has_unfinished_draft};
 use super::ledger::{ask_voters, ballot_path};
 use super::line::{Line, Signed};
 use super::orders::{Build, Change, Description, Order};
-use super::plan::{Plan, parts_on_file, supervisor_of};
+use super::plan::{Plan, file_in_force, supervisor_of};
 use super::programs::sha256;
 
 /// For anything that holds no tick up.
@@ -42,6 +42,8 @@ pub struct Wish {
     pub to: Option<PathBuf>,
     /// To lay the cluster out for so many.
     pub players: Option<u32>,
+    /// Parts to take out of the file.
+    pub without: Vec<Address>,
     pub shards: Option<u8>,
     pub replicas: Option<u8>,
     pub new_authority: bool,
@@ -61,6 +63,7 @@ impl Wish {
             config: config.into(),
             to: None,
             players: None,
+            without: Vec::new(),
             shards: None,
             replicas: None,
             new_authority: false,
@@ -76,7 +79,7 @@ pub struct Conductor {
     wish: Wish,
     /// Of the new file.
     text: String,
-    is_last: bool,
+    resized: Resized,
     originals: Originals,
     token: String,
     lines: BTreeMap<MachineId, Signed>,
@@ -101,9 +104,9 @@ impl Conductor {
                 line.and_then(|line| Ok((line.ask(&Order::Describe, PATIENCE)?, line)));
             (machine, reply)
         });
-        let present = parts_on_file(replies.iter().filter_map(|(_, it)| Some(&it.as_ref().ok()?.0)));
+        let in_force = file_in_force(replies.iter().filter_map(|(_, it)| Some(&it.as_ref().ok()?.0)));
         let running = replies.iter().filter(|(_, reply)| reply.is_ok()).map(|it| it.0).collect();
-        let Wanted { new, text, moves, is_last } = written.wanted(&wish, present.as_ref(), &running)?;
+        let Wanted { new, text, moves, resized } = written.wanted(&wish, in_force.as_ref(), &running)?;
         let with_parts = Vec::from_iter(new.machines().into_iter().map(|it| supervisor_of(&new, it)));
         if let Some(MachineId(machine)) = with_parts.iter().find(|it| !new.supervisors.contains_key(it)) {
             return Err(misuse!(
@@ -133,6 +136,8 @@ impl Conductor {
         let build = Build::this(&wish.build, sha256(&wish.program)?);
         let mut plan = Plan::new(&found, new, &build, wish.new_authority)?;
         plan.forget_moves(&moves);
+        plan.mark_generation();
+        let text = plan.new.epoch.written_into(&text);
         let change = Change {
             id,
             what: plan.differences.join(", "),
@@ -142,7 +147,7 @@ impl Conductor {
             longest_stop: wish.longest_stop,
         };
         let conductor =
-            Conductor { wish, text, is_last, originals, token, lines, found, plan, change, _lock };
+            Conductor { wish, text, resized, originals, token, lines, found, plan, change, _lock };
         conductor.check_programs(&build).map(|()| conductor)
     }
 
@@ -156,9 +161,18 @@ impl Conductor {
         &self.plan.new
     }
 
-    /// If not, old gates stay until the new ones run, and the same wish takes another change.
-    pub fn is_last(&self) -> bool {
-        self.is_last
+    /// What laying the cluster out for a crowd leaves to be done afterwards.
+    pub fn resized(&self) -> &Resized {
+        &self.resized
+    }
+
+    /// The public addresses of the gates that come, and of those that go.
+    pub fn gates_that_come_and_go(&self) -> [Vec<&str>; 2] {
+        let Plan { old, new, .. } = &self.plan;
+        [(new, old), (old, new)].map(|(one, other)| {
+            let is_only_here = |public: &&str| other.gates().all(|it| it.1 != *public);
+            one.gates().map(|it| it.1).filter(is_only_here).collect()
+        })
     }
 
     /// Whether ticks would stand still for it.
@@ -214,7 +228,7 @@ struct Wanted {
     text: String,
     /// Those that the replicas know of.
     moves: Moves,
-    is_last: bool,
+    resized: Resized,
 }
 
 impl Written {
@@ -228,34 +242,39 @@ impl Written {
         Ok(Written { now, new, text: quayside_host::typed::text(source)? })
     }
 
-    /// A part that is not `present` in the cluster is new, and has made no move. The `running` machines have answered.
+    /// A part that is not in the file that is `in_force` is new, and has made no move. The `running` machines have answered.
     fn wanted(
         mut self,
         wish: &Wish,
-        present: Option<&BTreeSet<Address>>,
+        in_force: Option<&Config>,
         running: &BTreeSet<MachineId>,
     ) -> anyhow::Result<Wanted> {
+        // Whichever copy of the file the operator has begun from, it is to be for the generation that runs.
+        self.now.epoch = in_force.map_or(self.now.epoch, |it| it.epoch);
         let (answers, mut moves) = (quayside_server::whereabouts::catch_up(&mut self.now)?, Moves::default());
+        self.new.epoch = self.now.epoch;
         for (_, answer) in answers.into_iter().filter(|(part, _)| matches!(part, Address::Log(..))) {
             moves.merge(answer.moves);
         }
         let mut new = self.new.clone();
         for mut made in [self.now.moves(), moves.clone()] {
-            made.0.retain(|part, _| present.is_none_or(|it| it.contains(part)));
+            made.posts.retain(|part, _| in_force.is_none_or(|it| it.parts.contains_key(part)));
             check_keeps_their_addresses(&self.new, &made)?;
             new.follow(&made);
         }
         new.lay_out_anew(wish.shards.filter(|_| wish.players.is_none()), wish.replicas)?;
-        let is_last = wish.players.map_or(Ok(true), |players| new.resize(players, wish.shards, running))?;
+        new.parts.retain(|part, _| !wish.without.contains(part));
+        let resized = wish.players.map(|players| new.resize(players, wish.shards, running)).transpose()?;
+        let resized = resized.unwrap_or_default();
         let text = if new == self.new { self.text } else { toml::to_string(&new)? };
-        Ok(Wanted { new, text, moves, is_last })
+        Ok(Wanted { new, text, moves, resized })
     }
 }
 
 /// An edit to a moved part's address would be taken for a rival move. It would lose to the one that has been made, and so be
 /// ignored. Or, if only the port differs, it might win on the part's own machine, and be refused by all who know of the other.
 fn check_keeps_their_addresses(new: &Config, made: &Moves) -> anyhow::Result<()> {
-    for (part, post) in &made.0 {
+    for (part, post) in &made.posts {
         let is_edited = new.parts.get(part).is_some_and(|wanted| {
             let stays = (wanted.host(), wanted.machine) == (post.host(), post.machine);
             wanted.replaces == post.replaces

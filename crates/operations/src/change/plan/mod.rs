@@ -129,16 +129,23 @@ impl Plan {
     /// `known` is what the running replicas say. Until they start again, they refuse any other part that takes a moved one's name.
     pub fn forget_moves(&mut self, known: &Moves) {
         let is_anothers = |part: &Address| {
-            let moved = &known.0[part];
+            let moved = &known.posts[part];
             self.new
                 .parts
                 .get(part)
                 .is_some_and(|post| (&post.inner, &post.replaces) != (&moved.inner, &moved.replaces))
         };
-        let renamed = Vec::from_iter(known.0.keys().copied().filter(is_anothers));
+        let renamed = Vec::from_iter(known.posts.keys().copied().filter(is_anothers));
         if !(self.switches || renamed.is_empty()) {
             self.switches = true;
             self.differences.push(format!("forget where {} was once moved to", list(&renamed)));
+        }
+    }
+
+    /// Comes last. After a switch every disk is where the new file says, so no move that a machine remembers may count.
+    pub fn mark_generation(&mut self) {
+        if self.switches {
+            self.new.epoch = self.new.epoch.next();
         }
     }
 
@@ -227,11 +234,10 @@ pub fn supervisor_of(config: &Config, machine: MachineId) -> MachineId {
     config.supervisors.keys().next().copied().filter(|_| config.is_on_one_computer()).unwrap_or(machine)
 }
 
-/// The parts in the file by which the cluster runs, if its machine has answered.
-pub fn parts_on_file<'a>(mut found: impl Iterator<Item = &'a Description>) -> Option<BTreeSet<Address>> {
+/// The file by which the cluster runs, if its machine has answered.
+pub fn file_in_force<'a>(mut found: impl Iterator<Item = &'a Description>) -> Option<Config> {
     let first = Address::Log(Group::Control, ReplicaId(0)).to_string();
-    let config: Config = toml::from_str(&found.find(|it| it.running.contains(&first))?.config).ok()?;
-    Some(config.parts.into_keys().collect())
+    toml::from_str(&found.find(|it| it.running.contains(&first))?.config).ok()
 }
 
 fn files_of(

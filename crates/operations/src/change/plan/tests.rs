@@ -1,4 +1,4 @@
-use quayside_host::config::{Ports, Post, Size};
+use quayside_host::config::{Ports, Post, Size, Spare};
 
 use super::*;
 
@@ -208,7 +208,7 @@ fn a_new_part_with_the_name_of_one_that_was_moved_takes_a_switch() {
     let moved = at("d:9000", &["c:9000"]);
     for (added, switches) in [(None, false), (Some(moved.clone()), false), (Some(at("a:9000", &[])), true)] {
         let mut plan = plan(&old, &[], |new| new.parts.extend(added.map(|post| (name, post))));
-        plan.forget_moves(&Moves([(name, moved.clone())].into()));
+        plan.forget_moves(&Moves { posts: [(name, moved.clone())].into(), ..Moves::default() });
         assert_eq!(plan.switches, switches, "{:?}", plan.differences);
     }
 }
@@ -221,4 +221,19 @@ fn a_moved_part_that_the_file_puts_where_the_replicas_do_not_know_it_takes_a_swi
     let mut plan = plan(&old, &[], |new| post(new, "sim-3").inner = "e:9000".into());
     plan.forget_moves(&old.moves());
     assert!(plan.switches, "{:?}", plan.differences);
+}
+
+#[test]
+fn a_switch_ends_the_moves_that_machines_remember_and_no_other_change_does() {
+    let (first, part) = (cluster(2, 3), "shard0-2".parse().unwrap());
+    let mut moved = first.clone();
+    moved
+        .move_to(part, &Spare { machine: MachineId(3), zone: None, host: "d".into(), first_port: 7000 })
+        .unwrap();
+    for (shards, machine) in [(1, 3), (2, 2)] {
+        let mut plan = plan(&first, &[], |new| new.lay_out_anew(Some(shards), None).unwrap());
+        plan.mark_generation();
+        plan.new.follow(&moved.moves());
+        assert_eq!(plan.new.parts[&part].machine, MachineId(machine));
+    }
 }

@@ -14,6 +14,7 @@
 **Fix.** [The gate numbers each reservation, and the last ticket holds](../a-seat-and-its-ticket.md). A client now also shows a performer's ticket that replaces a fan's.
 An ended seat's age begins again only while the log has answered none of its inputs, and only a seat with a checked ticket keeps a connection open.
 
-**Tests.** All of `gate`'s `tests::seats`.
+**Tests.** All of `gate`'s `tests::seats`. With seats matched by attempt again, the tests of V1 and V2 fail, and so does the seeded one.
+On real processes all 216 of V1's forged tickets are refused. V2's packet is no longer welcomed at all, and a plain resume after it ends with the performer's ticket.
 
 **Cost.** A session that has ended has about 40 s from its first answer to ask for the rest. After that it must reconnect to ask.

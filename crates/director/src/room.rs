@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use quayside_cluster::protocol::MOST_BODIES;
 use quayside_cluster::protocol::address::{Group, MachineId, NodeId, ShardId};
 use quayside_cluster::protocol::message::{Computer, Effort, NodeHeartbeat};
 use quayside_cluster::timeouts::FRAME_BUDGET;
@@ -173,7 +174,7 @@ impl Room {
         let least = self
             .least_places
             .saturating_mul((gates.ids().count() as u32).div_ceil(GATES_FOR_THE_LEAST).max(1));
-        let most = if is_thinned { self.places } else { u32::MAX };
+        let most = if is_thinned { self.places } else { MOST_BODIES as u32 };
         self.places = least.max(most.min((bodies as f32 / self.load.max(LEAST_LOAD)) as u32));
         self.places
     }

@@ -21,6 +21,8 @@ use crate::protocol::packed::Packed;
 
 /// Bounds what a damaged or hostile scene can make a gate allocate.
 const MOST_BODIES: usize = 1 << 20;
+const _: () =
+    assert!(2 * super::MOST_BODIES <= MOST_BODIES, "a scene in which all are new could not be read");
 /// For each body of the base: whether it is gone, two bytes of [`surprise`], and then its [`changes`].
 const PLANES: usize = 3 + FIELDS;
 const FIELDS: usize = 5;

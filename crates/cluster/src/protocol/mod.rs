@@ -25,3 +25,6 @@ pub mod set_list;
 pub mod show;
 pub mod tick_events;
 pub mod verdicts;
+
+/// No venue has more, whatever its machines could do. Messages and files have room for so many, and for all that they may send.
+pub const MOST_BODIES: usize = 250_000;

@@ -97,9 +97,10 @@ pub mod compressed {
     }
 }
 
-/// The same, for several runs that each have a key.
+/// The same, for several runs that each have a key. One that is longer than a reader takes arrives as several, with the same key.
 pub mod each_compressed {
     use super::*;
+    use crate::protocol::planes::MOST_VALUES;
 
     #[derive(Serialize, Deserialize)]
     #[serde(bound = "T: Pod")]
@@ -109,7 +110,15 @@ pub mod each_compressed {
         runs: &[(K, Packed<T>)],
         serializer: S,
     ) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(runs.iter().map(|(key, values)| (key, Run(values.clone()))))
+        let mut pieces = Vec::with_capacity(runs.len());
+        for (key, values) in runs {
+            if values.len() <= MOST_VALUES {
+                pieces.push((key, Run(values.clone())));
+            } else {
+                pieces.extend(values.chunks(MOST_VALUES).map(|piece| (key, Run(piece.to_vec().into()))));
+            }
+        }
+        pieces.serialize(serializer)
     }
 
     pub fn deserialize<'de, K: Deserialize<'de>, T: Pod, D: Deserializer<'de>>(
@@ -128,6 +137,22 @@ mod tests {
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Wrapped(#[serde(with = "compressed")] Packed<[u16; 3]>);
+
+    #[test]
+    fn a_tick_with_more_inputs_than_a_run_may_have_arrives_whole() {
+        use quayside_world::{BodyId, Input, InputNumber, Intent, Tick};
+
+        use crate::protocol::message::Inputs;
+
+        let input =
+            |nth| Input { body: BodyId(nth % 3900), number: InputNumber(nth), intent: Intent::default() };
+        let (tick, all) = (Tick(7), Packed::from_iter((0..1_069_121).map(input)));
+        let inputs = vec![(tick, all.clone())];
+        let sent = Inputs { tag: 0, index: Default::default(), sealed: tick, inputs, leader: None };
+        let read: Inputs = postcard::from_bytes(&postcard::to_allocvec(&sent).unwrap()).unwrap();
+        assert!(read.inputs.iter().all(|run| run.0 == tick));
+        assert!(read.inputs.iter().flat_map(|run| &*run.1).eq(&*all));
+    }
 
     proptest! {
         #[test]

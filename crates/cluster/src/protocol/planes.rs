@@ -10,7 +10,8 @@ const ZEROS: u8 = 0;
 const SPARSE: u8 = 1;
 const DENSE: u8 = 2;
 /// Bounds what a damaged or hostile message can make a part allocate: a bit can stand for a whole value.
-const MOST_VALUES: usize = 1 << 20;
+pub const MOST_VALUES: usize = 1 << 20;
+const _: () = assert!(2 * super::MOST_BODIES <= MOST_VALUES, "a list of bodies could not be read");
 
 /// How a value differs from its guess, two bytes at a time. The second is zero if that is by less than 128, up or down.
 #[inline]

@@ -7,6 +7,7 @@ mod closed;
 mod held;
 mod intake;
 mod liveness;
+mod open_ticks;
 mod pace;
 mod previews;
 mod pull_queue;
@@ -22,7 +23,6 @@ mod tests;
 mod uncommitted;
 mod unscheduled;
 mod waits;
-mod words;
 
 use std::time::Duration;
 
@@ -496,7 +496,7 @@ impl Machine for Shard {
         for gate in self.uncommitted.iter().flat_map(Uncommitted::gates) {
             out.send(gate, NotLeader { leader: None });
         }
-        self.uncommitted = leads.then(|| Uncommitted::new(&self.state));
+        self.uncommitted = leads.then(|| Uncommitted::new(self.layout.shards, &self.state));
         (self.waits, self.next_progress) = Default::default();
     }
 

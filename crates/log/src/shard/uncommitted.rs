@@ -14,9 +14,9 @@ use super::MOST_TICKS_AHEAD;
 use super::accounts::Account;
 use super::batch::Batch;
 use super::held::LateCopies;
+use super::open_ticks::OpenTicks;
 use super::state::ShardState;
 use super::unscheduled::Unscheduled;
-use super::words::Words;
 use crate::Job;
 
 /// A table that grew past this during a stall is shrunk again, so that it fits the processor's cache.
@@ -59,8 +59,8 @@ pub struct Uncommitted {
     /// The fences that are on their way.
     fencing: BTreeMap<BodyId, Epoch>,
     lapsing: BTreeSet<BodyId>,
-    /// The committed ones too.
-    words: Words,
+    /// With the committed inputs too.
+    open_ticks: OpenTicks,
     pub held: LateCopies,
     pub unscheduled: Unscheduled,
     /// By tick, from the first that is open.
@@ -72,7 +72,7 @@ pub struct Uncommitted {
 }
 
 impl Uncommitted {
-    pub fn new(state: &ShardState) -> Uncommitted {
+    pub fn new(shards: u8, state: &ShardState) -> Uncommitted {
         Uncommitted {
             sealed: state.sealed,
             decided: FxHashMap::default(),
@@ -82,7 +82,7 @@ impl Uncommitted {
             closing: BTreeSet::new(),
             fencing: BTreeMap::new(),
             lapsing: BTreeSet::new(),
-            words: Words::among(state.open_inputs()),
+            open_ticks: OpenTicks::with(shards, state.open_inputs()),
             held: LateCopies::default(),
             unscheduled: Unscheduled::default(),
             accepted: vec![Vec::new(); MOST_TICKS_AHEAD as usize],
@@ -112,17 +112,18 @@ impl Uncommitted {
             None if !self.make_room(input, account) => None,
             None => {
                 let refusal = self.refusal(tick, input.body, objection, account);
-                let answer =
-                    match refusal.or_else(|| (!self.words.admit(tick, input)).then_some(Refusal::Early)) {
-                        Some(refusal) => {
-                            self.draft.refused.push((input.body, input.number, refusal));
-                            Answer::Refused(refusal)
-                        }
-                        None => {
-                            self.accepted[tick.since(self.sealed.next()) as usize].push(input);
-                            Answer::Accepted(tick)
-                        }
-                    };
+                let answer = match refusal
+                    .or_else(|| (!self.open_ticks.admit(tick, input)).then_some(Refusal::Early))
+                {
+                    Some(refusal) => {
+                        self.draft.refused.push((input.body, input.number, refusal));
+                        Answer::Refused(refusal)
+                    }
+                    None => {
+                        self.accepted[tick.since(self.sealed.next()) as usize].push(input);
+                        Answer::Accepted(tick)
+                    }
+                };
                 self.decided.insert(key, (gate, answer));
                 Some(answer)
             }
@@ -304,7 +305,7 @@ impl Uncommitted {
         // Copied, so that each list keeps its room and need not grow again.
         let accepted = ticks.map(|(tick, inputs)| (tick, inputs.drain(..).collect())).collect();
         self.sealed = self.sealed.max(sealed);
-        self.words.forget_through(self.sealed);
+        self.open_ticks.forget_through(self.sealed);
         let batch = Batch { accepted, sealed: self.sealed, waited, ..std::mem::take(&mut self.draft) };
         let index = propose(&batch);
         let replies = Replies { accepted: batch.accepted, ..std::mem::take(&mut self.replies) };

@@ -40,6 +40,8 @@ would step a tick with some inputs missing. The tag is a hash of the question in
 
 ## When no checkpoint can be kept
 
+This section and the next have been replaced by [checkpoints that need no archive](checkpoints-that-need-no-archive.md).
+
 Starting from the kept checkpoint means holding every order and chart since, and with a majority of the archives away that had no end.
 Sim nodes and directors could forget them, and pull or work them out again. But orders would then come in a window, a node's running lanes would share that
 window with one that is replaying, and the director takes a node with old orders for deaf. Long replays are where the simulator last found faults,

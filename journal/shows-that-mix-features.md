@@ -129,4 +129,4 @@ Those three faults alone show it on both seeds that we tried, and on a662728f to
 By the code, and not by experiment: a restarted director announces the old ticks again one by one, and a lane asks ahead only for halos of ticks that it knows to be final. For any other it waits 12 ms for a push, which its neighbours made long ago,
 and then asks. With a round trip and a job, that fits the 23 ms that a tick took. A lane that is far behind the seals could ask at once. That was not tried.
 
-It is open. `everyone_plays_again_soon_though_a_lot_and_all_directors_die_long_after_the_last_checkpoint` is expected to fail.
+It has [since been fixed](bugs/bug-a1-restarts-freeze-the-show.md).

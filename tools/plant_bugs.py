@@ -66,9 +66,9 @@ BUGS = {
     "accept-after-seal": [
         ("log/src/shard/uncommitted.rs", "tick <= self.sealed {", "tick < self.sealed || tick == self.sealed && !BUG {"),
     ],
-    # A lane never goes back for a neighbour who needs more than it remembers.
+    # No archive computes the latest checkpoint again, though all who had it are gone.
     "never-go-back": [
-        ("sim/src/replays.rs", "> STUCK\n", "> STUCK && !BUG\n"),
+        ("archive/src/checkpoint_store.rs", "slot.asked > ASKS_BEFORE_COMPUTING", "!BUG && slot.asked > ASKS_BEFORE_COMPUTING"),
     ],
     # No input is put at its own tick: the present frame gets them all.
     "no-rollback": [

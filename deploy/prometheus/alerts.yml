@@ -78,7 +78,7 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "The last checkpoint is over 10 s old, so a recovery would be slow"
+          summary: "Most archives have synced no checkpoint for 10 s, so the log is growing"
           runbook: docs/operating.md#the-archive-is-behind
 
       - alert: QuaysidePartDown

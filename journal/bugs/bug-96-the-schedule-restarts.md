@@ -26,4 +26,4 @@ A shard takes inputs only 4 s beyond its seals (C8), and those were minutes behi
 
 **A fix for waits of up to 30 s was built too, and undone.** It passed `long-wait`, but made wrong answers: see [bug 215](bug-215-a-wait-that-is-made-up.md). So the schedule still restarts, and the promise is still broken.
 
-**Tests,** expected to fail: `the_schedule_holds_while_no_tick_is_final_for_25_seconds` and `the_schedule_holds_while_the_venue_waits_for_a_checkpoint`.
+**Test,** expected to fail: `the_schedule_holds_while_no_tick_is_final_for_25_seconds`. The venue [no longer waits for the archives](../checkpoints-that-need-no-archive.md).

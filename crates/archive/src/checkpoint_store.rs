@@ -21,12 +21,14 @@ use quayside_world::{Body, Tick};
 use super::Job;
 
 /// How many checkpoints are held in memory. One that is pushed out stays on disk.
-pub(super) const MOST_SLOTS: usize = 6;
+pub(super) const MOST_SLOTS: usize = 7;
 /// A checkpoint part is larger than the report that was sent with it, so it may come a little after the `SyncCheckpoint`.
 const ASK_AFTER: Duration = Duration::from_millis(50);
 const SAVE_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// When nobody has given the kept checkpoint after this many rounds of asking, the object store is tried too.
 const ASKS_BEFORE_THE_STORE: usize = 10;
+/// When nobody has given the latest after this many, it is computed again. That is longer than the next takes to be logged.
+const ASKS_BEFORE_COMPUTING: usize = 25;
 /// A director asks several times in this span for each checkpoint that it has not given up.
 const WANTED_FOR: Duration = Duration::from_millis(300);
 const OPENING_DIFFERS: &str = "this archive computes another first state for this generation than `upgrade` or `restore` \
@@ -38,6 +40,10 @@ pub(super) struct CheckpointStore {
     layout: Layout,
     id: ArchiveId,
     kept: Tick,
+    /// The same, or a later one that most archives have not synced. Lanes start from it, so it is held too.
+    latest: Tick,
+    /// From where that may be computed again, if it is lost.
+    origin: Origin,
     slots: BTreeMap<Tick, CheckpointSlot>,
     /// A counter by which the least recently used slot is found.
     uses: u64,
@@ -58,12 +64,23 @@ struct CheckpointSlot {
     /// Whether the disk has been searched for it, in case it was stored before a restart.
     searched: bool,
     stored: bool,
+    /// A director has asked for that. Each file stays until a later one is kept, which may be long.
+    is_to_be_stored: bool,
     derived: Option<Derived>,
     /// When to ask again for what is missing, or to try the disk again.
     retry_at: Time,
     asked: usize,
     wanted_until: Time,
     last_use: u64,
+}
+
+#[derive(Debug)]
+enum Origin {
+    Unsought,
+    Loading,
+    /// The last on the disk, which may be far later than the kept one. Nothing vouches for it, so it is tried only once.
+    Loaded(FullCheckpoint),
+    Kept,
 }
 
 /// What this archive has computed a generation's first checkpoint to be.
@@ -81,6 +98,8 @@ impl CheckpointStore {
             layout,
             id,
             kept: Tick::OPENING,
+            latest: Tick::OPENING,
+            origin: Origin::Unsought,
             slots,
             uses: 0,
             disk_busy: false,
@@ -110,7 +129,7 @@ impl CheckpointStore {
         } else if tick >= self.kept {
             let slot = self.slot(tick);
             slot.set_checkpoint(now, checkpoint, hashes);
-            (slot.wanted_until, slot.receipt) = (now + WANTED_FOR, receipt);
+            (slot.wanted_until, slot.receipt, slot.is_to_be_stored) = (now + WANTED_FOR, receipt, true);
             self.make_room();
         }
     }
@@ -171,13 +190,37 @@ impl CheckpointStore {
         kept.is_none_or(|it| it.missing().next().is_some() && !matches!(it.derived, Some(Derived::Otherwise)))
     }
 
-    /// The kept checkpoint with its bodies, once they are all here.
+    /// A logged checkpoint with its bodies, once they are all here.
     pub fn whole(&self, kept: &Arc<Checkpoint>) -> Option<FullCheckpoint> {
         let lot = |&(lot, ..): &(LotId, _, _)| Some((lot, self.slots.get(&kept.tick)?.bodies(lot)?));
         Some(FullCheckpoint {
             checkpoint: kept.clone(),
             lots: kept.lots.iter().map(lot).collect::<Option<_>>()?,
         })
+    }
+
+    /// Whether neither the lanes nor the other archives have the bodies of the latest checkpoint, which no disk need have.
+    pub fn is_latest_lost(&self) -> bool {
+        let latest = self.slots.get(&self.latest).filter(|_| self.latest > self.kept);
+        latest.is_some_and(|slot| slot.asked > ASKS_BEFORE_COMPUTING && slot.missing().next().is_some())
+    }
+
+    /// An earlier one from which to compute it, once that has been read.
+    pub fn take_origin(&mut self, kept: &Arc<Checkpoint>, out: &mut Outbox<Job>) -> Option<FullCheckpoint> {
+        match std::mem::replace(&mut self.origin, Origin::Kept) {
+            Origin::Unsought if !self.disk_busy => {
+                (self.origin, self.disk_busy) = (Origin::Loading, true);
+                out.begin(Job::LoadLast(self.latest));
+            }
+            waiting @ (Origin::Unsought | Origin::Loading) => self.origin = waiting,
+            Origin::Loaded(last) if last.checkpoint.tick > kept.tick => return Some(last),
+            Origin::Loaded(_) | Origin::Kept => return self.whole(kept),
+        }
+        None
+    }
+
+    pub fn loaded_last(&mut self, full_checkpoint: Option<FullCheckpoint>) {
+        (self.origin, self.disk_busy) = (full_checkpoint.map_or(Origin::Kept, Origin::Loaded), false);
     }
 
     pub fn saved(&mut self, now: Time, tick: Tick, synced: bool, out: &mut Outbox<Job>) {
@@ -216,10 +259,20 @@ impl CheckpointStore {
         if let Some(cluster_state) = cluster_state.filter(|cluster_state| cluster_state.kept.tick > self.kept)
         {
             self.move_on(now, cluster_state.kept.clone(), cluster_state.kept_hashes.clone(), out);
-            self.slots.entry(self.kept).or_default().receipt = receipt;
+            let slot = self.slots.entry(self.kept).or_default();
+            (slot.receipt, slot.is_to_be_stored) = (receipt, true);
+        }
+        if let Some(cluster_state) = cluster_state.filter(|it| it.latest().tick > self.latest) {
+            let (latest, hashes) = (cluster_state.latest().clone(), cluster_state.latest_hashes().clone());
+            (self.latest, self.origin) = (latest.tick, Origin::Unsought);
+            self.slot(self.latest).set_checkpoint(now, latest, hashes);
+            self.make_room();
         }
         self.next_wake = Time::NEVER;
         let unfinished = self.slots.iter().filter(|(_, slot)| slot.checkpoint.is_some() && !slot.stored);
+        let unfinished = unfinished.filter(|&(&tick, slot)| {
+            slot.is_to_be_stored || (tick == self.latest && slot.missing().next().is_some())
+        });
         // The oldest that is still wanted has the disk first. Every archive thus makes the same choice.
         let is_given_up = |tick, slot: &CheckpointSlot| tick != self.kept && slot.wanted_until < now;
         let mut ticks = Vec::from_iter(unfinished.map(|(&tick, slot)| (is_given_up(tick, slot), tick)));
@@ -258,9 +311,9 @@ impl CheckpointStore {
     /// its early checkpoints kept, and not the later ones that it had reached before.
     fn make_room(&mut self) {
         while self.slots.len() > MOST_SLOTS {
-            let others = self.slots.iter().filter(|&(&tick, _)| tick != self.kept);
+            let others = self.slots.iter().filter(|&(&tick, _)| tick != self.kept && tick != self.latest);
             let least_used = others.min_by_key(|(_, slot)| slot.last_use).map(|(&tick, _)| tick);
-            self.slots.remove(&least_used.expect("only one slot is the kept one"));
+            self.slots.remove(&least_used.expect("only two slots must stay"));
         }
     }
 

@@ -47,7 +47,7 @@ pub(super) struct HistoryWriter {
     shipped: (Tick, Head),
     /// The segments that this archive has stored beyond the cluster state's `archived`.
     unlogged: Vec<Tick>,
-    /// The tick of the kept checkpoint. All ticks up to it are known to be sealed.
+    /// The tick of the latest checkpoint. All ticks up to it are known to be sealed.
     kept: Tick,
     /// Why the store was last refused, if it was.
     refusal: Option<String>,
@@ -143,7 +143,7 @@ impl HistoryWriter {
         out: &mut Outbox<Job>,
     ) {
         self.next_wake = Time::NEVER;
-        self.kept = cluster_state.kept.tick;
+        self.kept = cluster_state.latest().tick;
         self.stands_aside = copies.is_some_and(Copies::stands_aside);
         self.reach(cluster_state.archived, cluster_state.head, (None, None), out);
         self.update_state(now, cluster_state.archived);

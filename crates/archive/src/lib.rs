@@ -81,6 +81,8 @@ pub enum Job {
     /// Sync this to the archive's own disk, with a receipt that shows that its tick was sealed.
     Save(FullCheckpoint, Option<Receipt>),
     Load(Tick),
+    /// The last that can be read, of those up to this tick.
+    LoadLast(Tick),
     /// Start to work out this checkpoint's bodies from the object store, or tell if that has been done. It is
     /// answered as a `Load` is, and must not wait for the store.
     Rebuild(Arc<Checkpoint>),
@@ -115,6 +117,7 @@ pub enum Done {
     },
     /// Nothing, if it is missing or damaged.
     Loaded(Tick, Option<FullCheckpoint>),
+    LoadedLast(Option<FullCheckpoint>),
     /// The answer to a `Load` or a `Rebuild` of a generation's first checkpoint: what this machine computes it to be.
     Derived(FullCheckpoint),
     Discarded,
@@ -308,6 +311,7 @@ impl Part for Archive {
         match done {
             Done::Saved { tick, synced } => self.checkpoint_store.saved(now, tick, synced, out),
             Done::Loaded(tick, full_checkpoint) => self.checkpoint_store.loaded(tick, full_checkpoint),
+            Done::LoadedLast(full_checkpoint) => self.checkpoint_store.loaded_last(full_checkpoint),
             Done::Derived(opening) => self.checkpoint_store.derived(opening, out),
             Done::Discarded => {}
             Done::Outbox(done) => self.outboxes.finish(now, done, out),
@@ -337,7 +341,7 @@ impl Part for Archive {
         }
         self.outboxes.wake(now, cluster_state.as_deref(), out);
         if let Some(cluster_state) = cluster_state {
-            self.verifier.wake(now, &cluster_state, &self.checkpoint_store, out);
+            self.verifier.wake(now, &cluster_state, &mut self.checkpoint_store, out);
             self.copies.iter_mut().for_each(|copies| copies.wake(now, &cluster_state, out));
             self.history_writer.wake(now, &cluster_state, &mut self.control, self.copies.as_ref(), out);
         }

@@ -130,6 +130,7 @@ impl Rig {
             director: DirectorId(0),
             kept: Checkpoint::opening(Venue::plaza()).into(),
             kept_hashes: Default::default(),
+            unsynced: None,
             archived: Tick::OPENING,
             overloaded: false,
             closed: false,
@@ -263,6 +264,9 @@ impl Rig {
             }
             Job::Load(_) if machine.derives.is_some() => Done::Derived(machine.derives.clone().unwrap()),
             Job::Load(tick) => Done::Loaded(tick, machine.disk.get(&tick).cloned()),
+            Job::LoadLast(tick) => {
+                Done::LoadedLast(machine.disk.range(..=tick).next_back().map(|it| it.1.clone()))
+            }
             Job::Rebuild(checkpoint) => Done::Loaded(checkpoint.tick, self.rebuilt.clone()),
             Job::DiscardBefore(tick) => {
                 machine.disk = machine.disk.split_off(&tick);

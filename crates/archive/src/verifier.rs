@@ -1,6 +1,7 @@
-//! Steps the whole venue, for a cluster whose sim nodes are on too few machines to check each other.
+//! Steps the whole venue, for a cluster whose sim nodes are on too few machines to check each other, or that has lost the bodies
+//! of its latest checkpoint.
 //!
-//! It reads only the log and the kept checkpoint, and tells only the directors what it comes to. So it is independent
+//! It reads only the log and a checkpoint, and tells only the directors what it comes to. So it is independent
 //! of every sim node, and nothing that players see depends on it but finality.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -10,8 +11,10 @@ use quayside_cluster::control_client::ControlClient;
 use quayside_cluster::lookahead::Lookahead;
 use quayside_cluster::protocol::address::{ArchiveId, Group, MachineId};
 use quayside_cluster::protocol::control::ClusterState;
+use quayside_cluster::protocol::finality::CHECKPOINT_EVERY;
 use quayside_cluster::protocol::message::{
-    CallVerifiers, ControlUpdate, Inputs, PullInputs, Report, ResendReports, VerifierReport, Whose,
+    CallVerifiers, CheckpointPart, ControlUpdate, Inputs, PullInputs, Report, ResendReports, VerifierReport,
+    Whose,
 };
 use quayside_cluster::source::Source;
 use quayside_cluster::timeouts::VERIFIER_STAYS_FOR;
@@ -48,7 +51,7 @@ struct Replay {
     /// By shard.
     pulls: Vec<Pull>,
     inputs: BTreeMap<Tick, Vec<Input>>,
-    /// Of every tick since the kept checkpoint, which is where a director starts.
+    /// Of every tick since the latest checkpoint, which is where a director starts.
     reports: VecDeque<Report>,
     next_wake: Time,
 }
@@ -114,28 +117,39 @@ impl Verifier {
         &mut self,
         now: Time,
         cluster_state: &ClusterState,
-        checkpoints: &CheckpointStore,
+        checkpoints: &mut CheckpointStore,
         out: &mut Outbox<Job>,
     ) {
-        let kept = cluster_state.kept.tick;
-        self.fitness.review(now, &cluster_state.kept, out);
+        let (latest, is_lost) = (cluster_state.latest().tick, checkpoints.is_latest_lost());
+        self.fitness.review(now, cluster_state.latest(), out);
+        let is_called = now < self.called_until;
         let is_wanted =
-            now < self.called_until && self.fitness.is_fit() && cluster_state.rules == RULES_VERSION;
-        self.replay.take_if(|replay| !is_wanted || replay.done() < kept);
+            (is_called || is_lost) && self.fitness.is_fit() && cluster_state.rules == RULES_VERSION;
+        self.replay.take_if(|replay| !is_wanted || (replay.done() < latest) != is_lost);
         if is_wanted && self.replay.is_none() {
-            let source = Source::new(self.layout, self.id.index());
-            let pull = |_| Pull { source, from: kept.next(), tries: 0, again: now };
-            self.replay = checkpoints.whole(&cluster_state.kept).map(|checkpoint| Replay {
-                control: ControlClient::new(self.layout, self.id.index()),
-                replayer: Replayer::new(&checkpoint),
-                pulls: self.layout.shards().map(pull).collect(),
-                inputs: BTreeMap::new(),
-                reports: VecDeque::new(),
-                next_wake: now,
+            let origin = match is_lost {
+                true => checkpoints.take_origin(&cluster_state.kept, out),
+                false => checkpoints.whole(cluster_state.latest()),
+            };
+            self.replay = origin.map(|origin| {
+                let (source, from) =
+                    (Source::new(self.layout, self.id.index()), origin.checkpoint.tick.next());
+                Replay {
+                    control: ControlClient::new(self.layout, self.id.index()),
+                    replayer: Replayer::new(&origin),
+                    pulls: self
+                        .layout
+                        .shards()
+                        .map(|_| Pull { source, from, tries: 0, again: now })
+                        .collect(),
+                    inputs: BTreeMap::new(),
+                    reports: VecDeque::new(),
+                    next_wake: now,
+                }
             });
         }
         let Some(replay) = &mut self.replay else { return };
-        replay.reports.drain(..replay.reports.partition_point(|report| report.tick <= kept));
+        replay.reports.drain(..replay.reports.partition_point(|report| report.tick <= latest));
         let next = replay.done().next();
         let stepped = match replay.step().transpose() {
             Ok(stepped) => stepped,
@@ -145,7 +159,11 @@ impl Verifier {
             }
         };
         replay.next_wake = if stepped.is_some() { now } else { Time::NEVER };
-        for report in stepped.into_iter().flatten() {
+        if stepped.is_some() && next >= latest && next.0.is_multiple_of(CHECKPOINT_EVERY) {
+            let lots = replay.replayer.lots().into_iter();
+            lots.for_each(|(lot, bodies)| checkpoints.put_part(CheckpointPart { tick: next, lot, bodies }));
+        }
+        for report in stepped.into_iter().flatten().filter(|_| next > latest) {
             let verifier_report = VerifierReport { machine: self.machine, report: report.clone() };
             self.layout.directors().for_each(|director| out.send(director, verifier_report.clone()));
             replay.reports.push_back(report);

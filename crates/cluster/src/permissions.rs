@@ -98,9 +98,11 @@ fn is_theirs_to_say(from: Address, to: Address, message: &Message) -> bool {
 fn proposer(proposal: &Proposal) -> Kind {
     match proposal {
         Proposal::Archived(..) | Proposal::Tuned(_) => Kind::Archive,
-        Proposal::Lead { .. } | Proposal::Plan(_) | Proposal::Overloaded(_) | Proposal::Kept { .. } => {
-            Kind::Director
-        }
+        Proposal::Lead { .. }
+        | Proposal::Plan(_)
+        | Proposal::Overloaded(_)
+        | Proposal::Kept { .. }
+        | Proposal::Unsynced { .. } => Kind::Director,
         Proposal::Cue(_) => Kind::Gate,
     }
 }

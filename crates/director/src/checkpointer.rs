@@ -1,4 +1,5 @@
-//! Has a majority of the archives sync each checkpoint, and then proposes it to the log as kept.
+//! Has a majority of the archives sync each checkpoint, and then proposes it to the log as kept. While they are away or
+//! slow it has each logged all the same, so that no recovery has further to go for that.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -30,6 +31,8 @@ const MOST_DOUBLINGS: u32 = 3;
 const MOST_IN_VAIN: usize = 6;
 /// And this often for the newest, since the others may be waiting for it in the same way.
 const TRY_ALL_EVERY: Duration = Duration::from_secs(60);
+/// Checkpoints are logged without waiting for the archives once the kept one is this old.
+const UNSYNCED_AFTER_TICKS: u64 = 3 * CHECKPOINT_EVERY;
 
 #[derive(Default)]
 pub struct Checkpointer {
@@ -85,12 +88,11 @@ impl Checkpointer {
         layout: Layout,
         out: &mut Outbox<Job>,
     ) {
-        let Some(kept) = control
-            .cluster_state()
-            .map(|cluster_state| cluster_state.kept.tick)
-            .filter(|_| now >= self.again)
-        else {
-            return;
+        let Some(cluster_state) = control.cluster_state().filter(|_| now >= self.again) else { return };
+        let (kept, latest) = (cluster_state.kept.tick, cluster_state.latest().tick);
+        let digests_through = |tick| {
+            let since = tally.announced_from(latest.next()).take_while(|said| said.tick <= tick);
+            since.map(|said| said.digest).collect()
         };
         self.again = now + AGAIN;
         self.forget_through(kept);
@@ -99,11 +101,16 @@ impl Checkpointer {
             let every = TRY_ALL_EVERY.as_micros() as u64;
             self.trial = (newest.tick, Time((now.0 + 1).next_multiple_of(every)));
         }
+        if let Some((newest, hashes, _)) = self.pending.back()
+            && newest.tick >= latest.next().max(kept + UNSYNCED_AFTER_TICKS)
+        {
+            let (checkpoint, digests) = (newest.clone(), digests_through(newest.tick));
+            control.propose(Proposal::Unsynced { checkpoint, digests, hashes: hashes.clone() }, out);
+        }
         for (place, (checkpoint, hashes, holders)) in self.pending.iter().enumerate().rev() {
             let checkpoint = checkpoint.clone();
             if holders.len() >= majority(layout) {
-                let since = tally.announced_from(kept.next()).take_while(|said| said.tick <= checkpoint.tick);
-                let digests = since.map(|said| said.digest).collect();
+                let digests = digests_through(checkpoint.tick);
                 return control.propose(Proposal::Kept { checkpoint, digests, hashes: hashes.clone() }, out);
             }
             let asks_all = place < HELD || !holders.is_empty() || checkpoint.tick == self.trial.0;
@@ -135,9 +142,8 @@ mod tests {
     use quayside_cluster::protocol::ids::LotId;
     use quayside_cluster::protocol::message::{CheckpointPart, ControlUpdate};
     use quayside_cluster::{Message, Part};
-    use quayside_log::MOST_UNKEPT_TICKS;
     use quayside_wire::Schedule;
-    use quayside_world::{Body, BodyId, MemberHash, Place, StateSum, TICKS_PER_SECOND, Venue};
+    use quayside_world::{Body, BodyId, MemberHash, Place, StateSum, Venue};
 
     use super::*;
 
@@ -172,6 +178,7 @@ mod tests {
             director: DirectorId(0),
             kept: opening.clone().into(),
             kept_hashes: Default::default(),
+            unsynced: None,
             archived: Tick::OPENING,
             overloaded: false,
             closed: false,
@@ -285,7 +292,7 @@ mod tests {
     fn disks_that_take_minutes_keep_one_before_the_venue_would_wait() {
         for save_ms in [[70_000; 3], [50, 150_000, 2_000_000]] {
             let age = worst_age_of_kept(1500, save_ms);
-            assert!(age < MOST_UNKEPT_TICKS / TICKS_PER_SECOND, "{age} s old with disks of {save_ms:?} ms");
+            assert!(age < 20 * 60, "{age} s old with disks of {save_ms:?} ms");
         }
     }
 }

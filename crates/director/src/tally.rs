@@ -22,7 +22,7 @@ use quayside_world::{Digest, StateSum, Tick, Venue};
 use super::quorum::{Agreeing, Quorum};
 use super::show::ShowTally;
 
-/// Announcements are remembered from this long before the kept checkpoint. A lane that is behind that starts afresh.
+/// Announcements are remembered from this long before the latest checkpoint. A lane that is behind that starts afresh.
 const REMEMBERED_TICKS: u64 = 60;
 /// Reports further ahead than this are dropped, and asked for again when their turn comes.
 const HELD_TICKS: u64 = 300;
@@ -216,9 +216,9 @@ impl Tally {
         self.announced.iter().skip(self.announced.front().map_or(0, |first| tick.since(first.tick) as usize))
     }
 
-    /// Lanes start from the kept checkpoint, so they can need any footprint map after it, and none before.
-    pub fn forget_before(&mut self, kept: Tick) {
-        while self.announced.front().is_some_and(|first| first.tick < kept - REMEMBERED_TICKS) {
+    /// Lanes start from the latest checkpoint, so they can need any footprint map after it, and none before.
+    pub fn forget_before(&mut self, latest: Tick) {
+        while self.announced.front().is_some_and(|first| first.tick < latest - REMEMBERED_TICKS) {
             self.announced.pop_front();
         }
     }

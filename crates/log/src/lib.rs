@@ -60,7 +60,7 @@ pub struct Settings {
     pub queue: QueueLimits,
     /// The control group admits only those whose tickets pass this.
     pub tickets: TicketChecker,
-    /// Tick events are sealed no further than this beyond the kept checkpoint. See [`MOST_UNKEPT_TICKS`].
+    /// Tick events are sealed no further than this beyond the latest checkpoint. See [`MOST_UNKEPT_TICKS`].
     pub most_unkept_ticks: u64,
     /// A shard's leader decides no more than this between two looks at its clock. See [`INPUTS_DECIDED_IN_A_WAKE`].
     pub inputs_in_a_wake: usize,
@@ -100,9 +100,9 @@ impl Settings {
     }
 }
 
-/// A recovery needs every tick's events and footprint map since the kept checkpoint, so sim nodes and directors hold them
-/// all. If a majority of the archives stay away for this long, the venue waits for them rather than grow further.
-pub const MOST_UNKEPT_TICKS: u64 = 20 * 60 * TICKS_PER_SECOND;
+/// A recovery needs every tick since the latest checkpoint, so sim nodes and directors hold them all. If none is logged for
+/// this long, the venue waits rather than have them grow further. It takes no archive to log one.
+pub const MOST_UNKEPT_TICKS: u64 = 60 * TICKS_PER_SECOND;
 
 /// About two milliseconds' work, and also the most in an entry. A shard that is sized as advised makes no more than its four
 /// entries in a tick.

@@ -41,11 +41,11 @@ impl FootprintMaps {
         self.footprint_maps.entry(announcement.tick + HORIZON).or_insert(announcement.footprint_map);
     }
 
-    /// No lane is ever behind the kept checkpoint, so older footprint maps go.
-    pub fn start_at(&mut self, kept: &Checkpoint) {
-        self.last_final = self.last_final.max(kept.tick);
-        self.footprint_maps = self.footprint_maps.split_off(&kept.tick);
-        self.footprint_maps.extend((0..).map(|i| kept.tick + i).zip(kept.footprint_maps.iter().cloned()));
+    /// No lane is ever behind the latest checkpoint, so older footprint maps go.
+    pub fn start_at(&mut self, latest: &Checkpoint) {
+        self.last_final = self.last_final.max(latest.tick);
+        self.footprint_maps = self.footprint_maps.split_off(&latest.tick);
+        self.footprint_maps.extend((0..).map(|i| latest.tick + i).zip(latest.footprint_maps.iter().cloned()));
     }
 
     /// Which lots must exchange halos of `tick`'s state, in order to step the tick after.

@@ -8,9 +8,6 @@ use quayside_world::{Body, StateSum, TICKS_PER_SECOND, Tick};
 
 /// As far back as players can ask for the exact state of a body, and a second for the question to get here.
 pub const KEPT_TICKS: u64 = quayside_wire::KEPT_TICKS + TICKS_PER_SECOND;
-/// History reaches back to the kept checkpoint, so that a neighbour can be replayed alone. If checkpoints
-/// stop being kept, memory must not follow them for ever.
-const MOST_TICKS: u64 = 20 * TICKS_PER_SECOND;
 
 #[derive(Debug)]
 pub struct Stepped {
@@ -28,8 +25,10 @@ pub struct Stepped {
 pub struct History(VecDeque<Stepped>);
 
 impl History {
-    pub fn push(&mut self, stepped: Stepped, kept: Tick) {
-        let oldest = (stepped.tick - KEPT_TICKS).min(kept).max(stepped.tick - MOST_TICKS);
+    /// It reaches back to the latest checkpoint, so that a twin or a neighbour can start from that. The log seals no tick far
+    /// beyond it, which bounds this.
+    pub fn push(&mut self, stepped: Stepped, checkpoint: Tick) {
+        let oldest = (stepped.tick - KEPT_TICKS).min(checkpoint);
         assert!(self.0.back().is_none_or(|last| last.tick.next() == stepped.tick), "a lane skipped a tick");
         self.0.push_back(stepped);
         while self.0.front().is_some_and(|first| first.tick < oldest) {
@@ -37,7 +36,7 @@ impl History {
         }
     }
 
-    pub fn first(&self) -> Option<Tick> {
+    fn first(&self) -> Option<Tick> {
         self.0.front().map(|first| first.tick)
     }
 

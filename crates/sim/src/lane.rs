@@ -70,9 +70,9 @@ struct Moved {
 }
 
 impl FinalLane {
-    /// Every lane starts from the kept checkpoint, whether its node is new, restarted or just left behind.
+    /// Every lane starts from the latest checkpoint, whether its node is new, restarted or just left behind.
     pub fn start(lot: LotId, context: &mut LaneContext) -> FinalLane {
-        let (from, hash) = (&context.cluster_state.kept, context.cluster_state.kept_hashes.get(lot));
+        let (from, hash) = (context.cluster_state.latest(), context.cluster_state.latest_hashes().get(lot));
         let sums = from.lots.iter().find(|&&(kept, ..)| kept == lot);
         let expected = sums.map(|&(_, member_hash, sum)| (member_hash, sum)).unwrap_or_default();
         let mut lane = FinalLane {
@@ -157,10 +157,16 @@ impl FinalLane {
     pub fn advance(&mut self, context: &mut LaneContext) -> bool {
         if let Phase::Restoring { ask_at, tries, .. } = &mut self.phase {
             if context.now >= *ask_at {
-                // One archive first, since all of them would each send the whole lot.
+                // One archive first, since all of them would each send the whole lot. The archives may be away, so the lot's other
+                // lanes are then asked too, in turn.
                 let archives = context.layout.archives().cycle().skip(self.lot.index());
-                for archive in archives.take(if *tries == 0 { 1 } else { context.layout.archives.into() }) {
-                    context.out.send(archive, FetchCheckpointPart { tick: self.done, lot: self.lot });
+                let archives = archives.take(if *tries == 0 { 1 } else { context.layout.archives.into() });
+                let nodes =
+                    context.cluster_state.assignment.of(self.lot).into_iter().flat_map(|it| it.nodes());
+                let twins = Vec::from_iter(nodes.filter(|&node| node != context.me).map(Address::Sim));
+                let twin = tries.checked_sub(1).and_then(|turn| twins.into_iter().cycle().nth(turn));
+                for holder in archives.chain(twin) {
+                    context.out.send(holder, FetchCheckpointPart { tick: self.done, lot: self.lot });
                 }
                 (*ask_at, *tries) = (context.now + FETCH_PATIENCE * (*tries as u32 + 1).min(5), *tries + 1);
             }
@@ -304,7 +310,7 @@ impl FinalLane {
         }
         let sum = report.as_ref().map_or(StateSum::default(), |report| report.sum);
         self.history
-            .push(Stepped { tick, bodies: bodies.into(), sum, report }, context.cluster_state.kept.tick);
+            .push(Stepped { tick, bodies: bodies.into(), sum, report }, context.cluster_state.latest().tick);
         (self.done, self.phase) = (tick, Phase::Gathering);
 
         if owner && tick.0.is_multiple_of(CHECKPOINT_EVERY) && count > 0 {
@@ -314,7 +320,7 @@ impl FinalLane {
         Ok(())
     }
 
-    pub fn checkpoint_part(&self, tick: Tick) -> Option<CheckpointPart> {
+    fn checkpoint_part(&self, tick: Tick) -> Option<CheckpointPart> {
         self.history.bodies(tick).map(|bodies| CheckpointPart { tick, lot: self.lot, bodies: bodies.clone() })
     }
 

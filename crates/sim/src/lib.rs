@@ -11,7 +11,6 @@ mod lane;
 mod price;
 mod provisional;
 mod publish;
-mod replays;
 mod rollback;
 mod rulings;
 mod strain;
@@ -31,16 +30,18 @@ use self::history::{History, KEPT_TICKS};
 use self::lane::FinalLane;
 use self::price::StepPrice;
 pub use self::publish::Publisher;
-use self::replays::Replays;
 pub use self::rollback::{Pass, Prediction, Rollback};
 use quayside_cluster::control_client::ControlClient;
 use quayside_cluster::protocol::address::{Group, MachineId, NodeId, ZoneId};
 use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::ids::LotId;
-use quayside_cluster::protocol::message::{self, NodeHeartbeat, ResendReports};
+use quayside_cluster::protocol::message::{
+    self, CheckpointPart, FetchCheckpointPart, NodeHeartbeat, ResendReports,
+};
+use quayside_cluster::protocol::packed::Packed;
 use quayside_cluster::stall::StallMeter;
 use quayside_cluster::timeouts::{DORMANT_HEARTBEAT_EVERY, NODE_HEARTBEAT_EVERY, SPARE_HEARTBEAT_EVERY};
-use quayside_cluster::{Address, Layout, Message, Outbox, Part};
+use quayside_cluster::{Address, Event, Layout, Message, Outbox, Part};
 
 use self::provisional::Pace;
 use self::rulings::Rulings;
@@ -53,6 +54,10 @@ const TICKS_A_TURN: usize = 2;
 /// One gap between passes counts as no more missed frames than this.
 const MOST_MISSED: u64 = 15;
 const MOST_RESENT_REPORTS: usize = 64;
+/// A lane that is this far short of the last final tick is behind.
+const BEHIND_TICKS: u64 = 15;
+/// Every new lane is, at first. Its node stays ready for as long as any recovery may take.
+const TO_CATCH_UP: Duration = Duration::from_secs(2);
 
 pub struct Sim {
     me: NodeId,
@@ -65,7 +70,6 @@ pub struct Sim {
     rulings: Rulings,
     fitness: Fitness,
     lanes: BTreeMap<LotId, FinalLane>,
-    replays: Replays,
     /// The history of lanes that this node has given up. It is still served, because their successors have no ticks
     /// from before the last checkpoint.
     retired: Vec<(LotId, History)>,
@@ -82,6 +86,9 @@ pub struct Sim {
     heartbeat: NodeHeartbeat,
     next_heartbeat: Time,
     stalls: StallMeter,
+    /// Since when some lane has been behind. For a node that has just started, that is since ever.
+    behind_since: Option<Time>,
+    catches_up: bool,
     next_wake: Time,
 }
 
@@ -113,7 +120,6 @@ impl Sim {
             rulings: Rulings::default(),
             fitness: Fitness::default(),
             lanes: BTreeMap::new(),
-            replays: Replays::default(),
             retired: Vec::new(),
             publisher: Publisher::default(),
             solver: Solver::default(),
@@ -125,6 +131,8 @@ impl Sim {
             heartbeat: NodeHeartbeat::default(),
             next_heartbeat: Time::default(),
             stalls: StallMeter::default(),
+            behind_since: Some(Time::default()),
+            catches_up: false,
             next_wake: Time::default(),
         }
     }
@@ -140,7 +148,7 @@ impl Sim {
         if is_news {
             self.give_up_lanes(cluster_state);
         }
-        self.fitness.review(now, &cluster_state.kept, out);
+        self.fitness.review(now, cluster_state.latest(), out);
         if self.fitness.is_fit()
             && let Err((tick, fault)) = self.rulings.advance(&self.control)
         {
@@ -190,7 +198,6 @@ impl Sim {
                 lane.show(&mut self.publisher, context);
                 lane.ask_for_preview(context);
             }
-            unfinished |= self.replays.run(context);
         }
         // One pass at a time. A worker that is short of time misses frames, and no queue grows.
         let pace @ Pace { stride, .. } = Pace::of(cluster_state, &self.strain);
@@ -214,26 +221,26 @@ impl Sim {
     fn drop_lanes(&mut self) {
         self.retired
             .extend(std::mem::take(&mut self.lanes).into_iter().map(|(lot, lane)| (lot, lane.history)));
-        (self.replays, self.matched_version) = Default::default();
+        self.matched_version = 0;
     }
 
-    /// Those that this node is no longer assigned to, and those that are behind the kept checkpoint: the log
+    /// Those that this node is no longer assigned to, and those that are behind the latest checkpoint: the log
     /// need not keep what they lack, and starting afresh is quicker.
     fn give_up_lanes(&mut self, cluster_state: &ClusterState) {
         assert_eq!(
             cluster_state.rules, RULES_VERSION,
             "this world is stepped by another version of the rules"
         );
-        let kept = cluster_state.kept.tick;
+        let latest = cluster_state.latest();
         let given_up = self.lanes.extract_if(.., |&lot, lane| {
-            lane.done < kept
+            lane.done < latest.tick
                 || !cluster_state.assignment.of(lot).is_some_and(|assigned| assigned.has(self.me))
         });
         self.retired.extend(given_up.map(|(lot, lane)| (lot, lane.history)));
-        self.retired.retain(|(_, history)| history.from(kept - KEPT_TICKS).next().is_some());
-        self.footprint_maps.start_at(&cluster_state.kept);
-        self.rulings.start_at(&cluster_state.kept);
-        self.control.keep_from(self.is_assigned().then_some(kept.next()));
+        self.retired.retain(|(_, history)| history.from(latest.tick - KEPT_TICKS).next().is_some());
+        self.footprint_maps.start_at(latest);
+        self.rulings.start_at(latest);
+        self.control.keep_from(self.is_assigned().then_some(latest.tick.next()));
 
         let by_lot = cluster_state.assignment.lots().flat_map(|(_, assigned)| assigned.nodes()).count();
         let awake = by_lot + cluster_state.assignment.by_lot.len() + MORE_AWAKE;
@@ -245,14 +252,10 @@ impl Sim {
     }
 
     /// A lot's bodies in a final tick, if any lane here has stepped it, now or before.
-    fn recall(&self, lot: LotId, tick: Tick) -> Option<&[Body]> {
+    fn recall(&self, lot: LotId, tick: Tick) -> Option<&Packed<Body>> {
         let retired = self.retired.iter().filter(|(of, _)| *of == lot).map(|(_, history)| history);
         let mut histories = self.lanes.get(&lot).map(|lane| &lane.history).into_iter().chain(retired);
-        histories.find_map(|history| Some(&**history.bodies(tick)?))
-    }
-
-    fn all_lanes(&self) -> impl Iterator<Item = &FinalLane> {
-        self.lanes.values().chain(self.replays.lanes())
+        histories.find_map(|history| history.bodies(tick))
     }
 
     fn is_assigned(&self) -> bool {
@@ -261,30 +264,23 @@ impl Sim {
         })
     }
 
-    /// The lane that can tell of `tick`'s state, if there is one yet.
-    fn lane_for(&mut self, now: Time, lot: LotId, tick: Tick) -> Option<&mut FinalLane> {
-        let kept = self.control.cluster_state()?.kept.tick;
-        self.replays.lane_for(now, self.lanes.get_mut(&lot)?, kept, tick)
+    /// A node is not ready until its lanes have first caught up, nor while one stays behind.
+    fn note_progress(&mut self, now: Time, out: &mut Outbox<Pass>) {
+        let last_final = self.footprint_maps.last_final();
+        let keeps_up = |lane: &FinalLane| lane.is_running() && lane.done + BEHIND_TICKS >= last_final;
+        if self.control.cluster_state().is_some() && self.lanes.values().all(keeps_up) {
+            self.behind_since = None;
+        } else {
+            self.behind_since.get_or_insert(now);
+        }
+        let catches_up = self.behind_since.is_some_and(|since| now.since(since) > TO_CATCH_UP);
+        if std::mem::replace(&mut self.catches_up, catches_up) != catches_up {
+            out.note(Event::CatchesUp(catches_up));
+        }
     }
 
-    /// Hands a message to a lot's live lane, and to its replay. Each takes only what it is waiting for.
-    fn tell_lanes<M: Clone>(&mut self, lot: LotId, message: M, hear: impl Fn(&mut FinalLane, M)) {
-        if let Some(replay) = self.replays.lane(lot) {
-            hear(replay, message.clone());
-        }
-        if let Some(live) = self.lanes.get_mut(&lot) {
-            hear(live, message);
-        }
-    }
-
-    fn resend_reports(
-        &mut self,
-        now: Time,
-        director: Address,
-        request: ResendReports,
-        out: &mut Outbox<Pass>,
-    ) {
-        let Some(lane) = self.lane_for(now, request.lot, request.from - 1) else { return };
+    fn resend_reports(&self, director: Address, request: ResendReports, out: &mut Outbox<Pass>) {
+        let Some(lane) = self.lanes.get(&request.lot) else { return };
         let history = lane.history.from(request.from);
         for report in history.take(MOST_RESENT_REPORTS).filter_map(|stepped| stepped.report.clone()) {
             out.send(director, report);
@@ -329,7 +325,7 @@ impl Sim {
         let preview = |lane: &FinalLane| Some(lane.preview_due(now, self.control.cluster_state()?)?.1);
         let passes = self.lanes.values().flat_map(|lane| [pass(lane), preview(lane)]).flatten();
         let own = [self.next_heartbeat, self.control.next_wake(), self.footprint_maps.next_wake()];
-        self.all_lanes().map(FinalLane::next_wake).chain(passes).chain(own).min().expect("never empty")
+        self.lanes.values().map(FinalLane::next_wake).chain(passes).chain(own).min().expect("never empty")
     }
 }
 
@@ -355,9 +351,9 @@ impl Part for Sim {
                 self.control.hear(from, control_update)
             }
             (Address::Log(Group::Shard(shard), replica), Message::Inputs(inputs)) => {
-                self.tell_lanes(Feed::lot_of(inputs.tag), inputs, |lane, inputs| {
-                    lane.feed.hear(now, shard, replica, inputs)
-                });
+                if let Some(lane) = self.lanes.get_mut(&Feed::lot_of(inputs.tag)) {
+                    lane.feed.hear(now, shard, replica, inputs);
+                }
             }
             (Address::Log(Group::Shard(shard), _), Message::Preview(preview)) => {
                 if let Some(lane) = self.lanes.get_mut(&Feed::lot_of(preview.tag)) {
@@ -365,10 +361,12 @@ impl Part for Sim {
                 }
             }
             (Address::Sim(node), Message::Halo(halo)) => {
-                self.tell_lanes(halo.needer, halo, |lane, halo| lane.halos.hear(node, halo, lane.done));
+                if let Some(lane) = self.lanes.get_mut(&halo.needer) {
+                    lane.halos.hear(node, halo, lane.done);
+                }
             }
             (Address::Sim(asker), Message::WantHalo(want)) => {
-                if let Some(lane) = self.lane_for(now, want.holder, want.tick) {
+                if let Some(lane) = self.lanes.get_mut(&want.holder) {
                     lane.halos.owe(asker, want, lane.done);
                 }
             }
@@ -378,16 +376,16 @@ impl Part for Sim {
             }
             (_, Message::LiveGates(gates)) => self.publisher.hear(gates, self.layout.directors),
             (Address::Director(_), Message::ResendReports(request)) => {
-                self.resend_reports(now, from, request, out)
+                self.resend_reports(from, request, out)
             }
-            (Address::Archive(_), Message::CheckpointPart(checkpoint_part)) => {
-                self.tell_lanes(checkpoint_part.lot, checkpoint_part, FinalLane::restore);
+            (_, Message::CheckpointPart(checkpoint_part)) => {
+                if let Some(lane) = self.lanes.get_mut(&checkpoint_part.lot) {
+                    lane.restore(checkpoint_part);
+                }
             }
-            (Address::Archive(_), Message::FetchCheckpointPart(want)) => {
-                if let Some(checkpoint_part) =
-                    self.lanes.get(&want.lot).and_then(|lane| lane.checkpoint_part(want.tick))
-                {
-                    out.send(from, checkpoint_part);
+            (_, Message::FetchCheckpointPart(FetchCheckpointPart { tick, lot })) => {
+                if let Some(bodies) = self.recall(lot, tick) {
+                    out.send(from, CheckpointPart { tick, lot, bodies: bodies.clone() });
                 }
             }
             (Address::Gate(gate), Message::ResendScene(resend)) => {
@@ -400,7 +398,7 @@ impl Part for Sim {
                 self.publisher.show_for_the_owner(show, history, out);
             }
             (Address::Gate(gate), Message::ExactQuery(query)) => {
-                Publisher::answer(gate, query, |lot, tick| self.recall(lot, tick), out);
+                Publisher::answer(gate, query, |lot, tick| Some(&**self.recall(lot, tick)?), out);
             }
             _ => {}
         }
@@ -443,7 +441,8 @@ impl Part for Sim {
         if !self.fitness.is_fit() {
             self.drop_lanes();
         }
-        let needed = self.all_lanes().filter_map(FinalLane::needs_footprint_map).min();
+        self.note_progress(now, out);
+        let needed = self.lanes.values().filter_map(FinalLane::needs_footprint_map).min();
         self.footprint_maps.seek(now, needed, self.layout, out);
         self.control.wake(now, out);
         if now >= self.next_heartbeat {

@@ -19,7 +19,7 @@ pub struct Rulings {
     followed: Tick,
     /// Of later ticks, which have been announced.
     takings: BTreeMap<Tick, Takings>,
-    /// Of the ticks after the kept checkpoint, up to `ruled`. A tick without rules has none.
+    /// Of the ticks after the latest checkpoint, up to `ruled`. A tick without rules has none.
     rulings: BTreeMap<Tick, Ruling>,
     /// From `followed` up to its horizon.
     ruled: Tick,
@@ -32,13 +32,13 @@ impl Rulings {
         }
     }
 
-    /// No lane is ever behind the kept checkpoint. A spare compiles the module too, so that it can step in at once.
-    pub fn start_at(&mut self, kept: &Checkpoint) {
-        self.takings = self.takings.split_off(&kept.tick.next());
-        self.rulings = self.rulings.split_off(&kept.tick.next());
-        if kept.tick > self.followed {
-            (self.show, self.followed) = (kept.show.clone(), kept.tick);
-            self.ruled = self.ruled.max(kept.tick);
+    /// No lane is ever behind the latest checkpoint. A spare compiles the module too, so that it can step in at once.
+    pub fn start_at(&mut self, latest: &Checkpoint) {
+        self.takings = self.takings.split_off(&latest.tick.next());
+        self.rulings = self.rulings.split_off(&latest.tick.next());
+        if latest.tick > self.followed {
+            (self.show, self.followed) = (latest.show.clone(), latest.tick);
+            self.ruled = self.ruled.max(latest.tick);
             self.show.iter().flat_map(|show| &show.modules).for_each(prepare);
         }
     }

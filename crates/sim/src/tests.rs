@@ -17,9 +17,11 @@ fn unmix(word: u64) -> u64 {
     (word ^ word >> 30 ^ word >> 60).wrapping_sub(0x9e37_79b9_7f4a_7c15)
 }
 
-/// Whether a new lane starts from `offered`, when the log has kept a checkpoint of `truth`.
-fn starts_from(truth: &[Body], offered: &[Body]) -> bool {
-    let (now, lot, venue) = (Time(1 << 50), LotId(0), Venue::plaza());
+const NOW: Time = Time(1 << 50);
+
+/// A node that has just started, and been given a lot of which the log has kept these bodies.
+fn new_node(truth: &[Body]) -> (Sim, Outbox<Pass>) {
+    let (now, lot, venue) = (NOW, LotId(0), Venue::plaza());
     let lots = vec![(lot, MemberHash::of(truth.iter().map(|body| body.id)), StateSum::of(truth))];
     let by_lot = vec![LotAssignment { owner: NodeId(0), understudies: Vec::new() }];
     let cluster_state = ClusterState {
@@ -32,6 +34,7 @@ fn starts_from(truth: &[Body], offered: &[Body]) -> bool {
         director: DirectorId(0),
         kept: Checkpoint { tick: KEPT, lots, ..Checkpoint::opening(venue) }.into(),
         kept_hashes: [(lot, LotHash::of(truth))].into_iter().collect(),
+        unsynced: None,
         archived: Tick(0),
         head: Default::default(),
         overloaded: false,
@@ -46,6 +49,23 @@ fn starts_from(truth: &[Body], offered: &[Body]) -> bool {
         ControlUpdate { version: 1, cluster_state, terrain, sealed: KEPT, ..ControlUpdate::default() };
     sim.handle(now, Address::Log(Group::Control, ReplicaId(0)), update.into(), &mut out);
     sim.wake(now, &mut out);
+    (sim, out)
+}
+
+#[test]
+fn a_node_is_not_ready_until_its_lane_has_caught_up() {
+    let bodies = vec![Body::arrive(BodyId(1), Place::from_metres(80.0, 40.0))];
+    let (mut sim, mut out) = new_node(&bodies);
+    assert_eq!(out.events.last(), Some(&Event::CatchesUp(true)));
+    let part = CheckpointPart { tick: KEPT, lot: LotId(0), bodies: bodies.into() };
+    sim.handle(NOW, Address::Sim(NodeId(1)), part.into(), &mut out);
+    sim.wake(NOW, &mut out);
+    assert_eq!(out.events.last(), Some(&Event::CatchesUp(false)));
+}
+
+/// Whether a new lane starts from `offered`, when the log has kept a checkpoint of `truth`.
+fn starts_from(truth: &[Body], offered: &[Body]) -> bool {
+    let ((mut sim, mut out), now, lot) = (new_node(truth), NOW, LotId(0));
     let archive = Address::Archive(ArchiveId(0));
     let part = Message::from(CheckpointPart { tick: KEPT, lot, bodies: offered.to_vec().into() });
     sim.handle(now, archive, part.clone(), &mut out);

@@ -103,6 +103,9 @@ impl Disk {
                 Done::Saved { tick, synced }
             }
             Job::Load(tick) => Done::Loaded(tick, self.full_checkpoints.get(&tick).cloned()),
+            Job::LoadLast(tick) => {
+                Done::LoadedLast(self.full_checkpoints.range(..=tick).next_back().map(|it| it.1.clone()))
+            }
             Job::Rebuild(checkpoint) => Done::Loaded(checkpoint.tick, store.rebuild(checkpoint)),
             Job::DiscardBefore(tick) => {
                 self.full_checkpoints = self.full_checkpoints.split_off(&tick);

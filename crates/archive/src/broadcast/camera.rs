@@ -19,7 +19,7 @@ use crate::Replayer;
 /// A *reel* is the clips between two of history's checkpoints. Its first has keys, so a viewer can start there.
 pub const REEL_TICKS: u64 = HISTORY_CHECKPOINT_EVERY;
 
-const _: () = assert!(Clip::TICKS == CHECKPOINT_EVERY, "each kept checkpoint confirms a clip");
+const _: () = assert!(Clip::TICKS == CHECKPOINT_EVERY, "each logged checkpoint confirms a clip");
 
 /// A viewer has no budget, so cells never grow, and a slice is as large as a decoder takes.
 const LIMITS: CrowdLimits = CrowdLimits { delta_bytes: usize::MAX, members: 8192, thrifty_above: usize::MAX };

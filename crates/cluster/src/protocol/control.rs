@@ -1,5 +1,6 @@
 //! What the control group says holds now, and the changes that other parts may propose to it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use quayside_wire::{Numbering, Schedule, TicketKey};
@@ -48,11 +49,14 @@ pub struct ClusterState {
     pub assignment: Assignment,
     /// The director whose plans are accepted.
     pub director: DirectorId,
-    /// The latest checkpoint that a majority of the archives have synced. Anyone may start from it, so the
+    /// The last checkpoint that a majority of the archives have synced. All later state can be computed from it, so the
     /// log keeps all tick events and inputs after it. At first it is the empty venue of tick 0.
     pub kept: Arc<Checkpoint>,
     #[serde(default)]
     pub kept_hashes: LotHashes,
+    /// A later one, while the archives are away or slow. Its bodies may be only in memory. See [`ClusterState::latest`].
+    #[serde(default)]
+    pub unsynced: Option<(Arc<Checkpoint>, LotHashes)>,
     /// Every tick up to this one is in the object store, or is idle and needs no file.
     pub archived: Tick,
     /// How history ends there. By it an archive knows its own history from any other.
@@ -79,38 +83,54 @@ pub struct Admission {
 }
 
 impl ClusterState {
-    /// Stands for the modules in the kept checkpoint, and is 0 for none.
+    /// The checkpoint from which lanes and directors start. It is never over a few seconds behind the last final tick, and the
+    /// lanes that have stepped it remember it. If all who had its bodies are gone, an archive computes them again.
+    pub fn latest(&self) -> &Arc<Checkpoint> {
+        self.unsynced.as_ref().map_or(&self.kept, |(checkpoint, _)| checkpoint)
+    }
+
+    pub fn latest_hashes(&self) -> &LotHashes {
+        self.unsynced.as_ref().map_or(&self.kept_hashes, |(_, hashes)| hashes)
+    }
+
+    /// Stands for the modules in its checkpoints, and is 0 for none.
     pub fn modules_tag(&self) -> u64 {
-        self.modules().iter().fold(0, |tag, module| tag ^ module.id.0)
+        let ids = BTreeSet::from_iter(self.modules().map(|module| module.id.0));
+        ids.into_iter().fold(0, |tag, id| tag ^ id)
     }
 
     /// As it is sent to one who has those modules. Every part is sent it each second.
     pub fn without_code(mut self) -> ClusterState {
-        self.modules_mut().iter_mut().for_each(|module| module.code.clear());
+        self.modules_mut().for_each(|module| module.code.clear());
         self
     }
 
     /// Undoes that, unless `known` lacks one of the modules.
     pub fn with_code_of(mut self, known: Option<&ClusterState>) -> Option<ClusterState> {
-        for module in self.modules_mut().iter_mut().filter(|module| module.code.is_empty()) {
-            module.clone_from(known?.modules().iter().find(|it| it.id == module.id)?);
+        for module in self.modules_mut().filter(|module| module.code.is_empty()) {
+            module.clone_from(known?.modules().find(|it| it.id == module.id)?);
         }
         Some(self)
     }
 
-    fn modules(&self) -> &[Module] {
-        self.kept.show.as_ref().map_or(&[], |show| &show.modules)
+    fn modules(&self) -> impl Iterator<Item = &Module> {
+        let checkpoints = [&self.kept].into_iter().chain(self.unsynced.as_ref().map(|it| &it.0));
+        checkpoints.flat_map(|it| &it.show).flat_map(|show| &show.modules)
     }
 
-    fn modules_mut(&mut self) -> &mut [Module] {
-        Arc::make_mut(&mut self.kept).show.as_mut().map_or(&mut [], |show| &mut Arc::make_mut(show).modules)
+    fn modules_mut(&mut self) -> impl Iterator<Item = &mut Module> {
+        let checkpoints = [&mut self.kept].into_iter().chain(self.unsynced.as_mut().map(|it| &mut it.0));
+        checkpoints
+            .flat_map(|it| &mut Arc::make_mut(it).show)
+            .flat_map(|show| &mut Arc::make_mut(show).modules)
     }
 
-    /// The same, with both of its venues on this terrain. It is sent on a bare one.
+    /// The same, with all of its venues on this terrain. It is sent on a bare one.
     pub fn on(&self, terrain: &Terrain) -> ClusterState {
         ClusterState {
             venue: self.venue.on(terrain).into(),
             kept: self.kept.on(terrain).into(),
+            unsynced: self.unsynced.as_ref().map(|(it, hashes)| (it.on(terrain).into(), hashes.clone())),
             ..self.clone()
         }
     }
@@ -127,8 +147,8 @@ pub enum Proposal {
     Plan(Plan),
     /// Ignored unless it comes from the leading director.
     Overloaded(bool),
-    /// Ignored unless it is later than the one in the cluster state. `digests` are those of every tick after an
-    /// earlier kept checkpoint, up to and including this one.
+    /// Most archives have synced this. Ignored unless it is later than the kept one. `digests` are those of every tick after an
+    /// earlier logged checkpoint, up to and including this one.
     Kept {
         checkpoint: Arc<Checkpoint>,
         digests: Vec<Digest>,
@@ -140,4 +160,10 @@ pub enum Proposal {
     Cue(PerformersCue),
     /// From an archive.
     Tuned(Tuning),
+    /// As `Kept`, of one that is only final. Ignored unless it is later than the latest.
+    Unsynced {
+        checkpoint: Arc<Checkpoint>,
+        digests: Vec<Digest>,
+        hashes: LotHashes,
+    },
 }

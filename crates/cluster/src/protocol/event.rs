@@ -119,6 +119,8 @@ pub enum Event {
     Sized { tick: Tick, lots: u16, fits: u32, heaviest: Duration },
     /// A gate's worst thread has fallen behind its partners, or has caught up.
     Timeliness(super::message::Timeliness),
+    /// A sim node has a lane that has not caught up since the node started, or has been behind for long; or no longer has.
+    CatchesUp(bool),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -176,6 +176,7 @@ impl Rig {
             director: DirectorId(0),
             kept: Arc::new(Checkpoint::opening(crowd.venue.clone())),
             kept_hashes: Default::default(),
+            unsynced: None,
             archived: Tick(0),
             overloaded: false,
             closed: false,

@@ -94,8 +94,7 @@ const JOIN_WEIGHT: usize = 8;
 /// final for this long the venue waits. Lanes that are three times as quick as the show make it up in 10 s.
 const MOST_UNFINAL_TICKS: u64 = 20 * TICKS_PER_SECOND;
 
-const NO_CHECKPOINT: &str =
-    "no checkpoint has been kept for too long; see that a majority of the archives run, and can write";
+const NO_CHECKPOINT: &str = "no checkpoint has been logged for too long; see that a director and some sim nodes run, and can reach this group";
 const NO_FINALITY: &str = "no tick has become final for too long; look for an alarm, and see that a director and some sim nodes run";
 
 pub struct Control {
@@ -169,8 +168,11 @@ impl Control {
 
     /// The last tick that may be sealed, and what to tell an operator when it has been.
     fn ceiling(&self) -> (Tick, &'static str) {
-        let kept =
-            self.state.cluster_state.as_ref().map_or(Tick::OPENING, |cluster_state| cluster_state.kept.tick);
+        let kept = self
+            .state
+            .cluster_state
+            .as_ref()
+            .map_or(Tick::OPENING, |cluster_state| cluster_state.latest().tick);
         let unkept = (kept + self.settings.most_unkept_ticks, NO_CHECKPOINT);
         // A kept tick is final, whether or not a director can reach this replica. Before the first, a
         // cluster's parts may start as far apart as they like.

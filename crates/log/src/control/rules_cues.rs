@@ -24,7 +24,7 @@ impl ControlState {
 
     /// The kept checkpoint's, unless another module is to take over from the one that runs in it.
     pub(super) fn settled_show(&self) -> Show {
-        let kept = &self.open_cluster_state().kept;
+        let kept = self.open_cluster_state().latest();
         let is_latest =
             self.pending.modules.is_empty() && self.memos.loaded().is_some_and(|tick| tick <= kept.tick);
         kept.show.clone().filter(|show| is_latest && show.coming.is_empty())

@@ -487,6 +487,9 @@ impl ControlState {
             Proposal::Kept { checkpoint, .. } => {
                 (cluster_state.kept.tick.next()..=self.sealed).contains(&checkpoint.tick)
             }
+            Proposal::Unsynced { checkpoint, .. } => {
+                (cluster_state.latest().tick.next()..=self.sealed).contains(&checkpoint.tick)
+            }
             Proposal::Archived(tick, _) => (cluster_state.archived.next()..=self.sealed).contains(tick),
             Proposal::Tuned(tuning) => {
                 matches!(from, Address::Archive(archive) if cluster_state.airing.is_changed_by(archive, *tuning))
@@ -510,15 +513,17 @@ impl ControlState {
                 self.revise(|cluster_state| cluster_state.overloaded = *overloaded)
             }
             Proposal::Kept { checkpoint, digests, hashes } => {
-                let recorded = self.open_cluster_state().kept.tick;
-                let unrecorded =
-                    recorded.next().through(checkpoint.tick).rev().zip(digests.iter().rev().copied());
-                self.pending.memos = self.memos.news_in(checkpoint);
-                self.pending.announced.extend(unrecorded);
-                self.pending.announced.sort_unstable_by_key(|&(tick, _)| tick);
+                self.take_in_final(checkpoint, digests);
                 self.revise(|cluster_state| {
                     cluster_state.kept = checkpoint.on(&cluster_state.venue.terrain).into();
                     cluster_state.kept_hashes = hashes.clone();
+                    cluster_state.unsynced.take_if(|(later, _)| later.tick <= checkpoint.tick);
+                });
+            }
+            Proposal::Unsynced { checkpoint, digests, hashes } => {
+                self.take_in_final(checkpoint, digests);
+                self.revise(|it| {
+                    it.unsynced = Some((checkpoint.on(&it.venue.terrain).into(), hashes.clone()))
                 });
             }
             Proposal::Archived(tick, head) => self.revise(|it| (it.archived, it.head) = (*tick, *head)),
@@ -540,6 +545,18 @@ impl ControlState {
             Proposal::Cue(cue) => {
                 self.cues.hear_performer(self.sealed, self.bodies[&cue.session.player], cue)
             }
+        }
+    }
+
+    /// Records what a checkpoint tells of final state, unless a later one has told it.
+    fn take_in_final(&mut self, checkpoint: &Checkpoint, digests: &[Digest]) {
+        let recorded = self.open_cluster_state().latest().tick;
+        if checkpoint.tick > recorded {
+            let unrecorded =
+                recorded.next().through(checkpoint.tick).rev().zip(digests.iter().rev().copied());
+            self.pending.memos = self.memos.news_in(checkpoint);
+            self.pending.announced.extend(unrecorded);
+            self.pending.announced.sort_unstable_by_key(|&(tick, _)| tick);
         }
     }
 
@@ -604,6 +621,7 @@ fn opening(tick_events: &TickEvents) -> ClusterState {
         director: DirectorId(0),
         kept: Checkpoint::opening(venue.clone()).into(),
         kept_hashes: Default::default(),
+        unsynced: None,
         archived: Tick::OPENING,
         head: Default::default(),
         overloaded: false,

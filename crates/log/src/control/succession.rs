@@ -339,6 +339,7 @@ impl ControlState {
             director: DirectorId(0),
             kept,
             kept_hashes: LotHashes::of(full_checkpoint),
+            unsynced: None,
             archived: tick,
             head: Head::at(tick, link),
             overloaded: false,

@@ -289,6 +289,7 @@ impl Search {
             schedule: Schedule { tick: Tick(1), starts: Time(0) },
             kept: Checkpoint { tick: self.needed - 1, ..Checkpoint::opening(venue.clone()) }.into(),
             kept_hashes: Default::default(),
+            unsynced: None,
             venue: venue.into(),
             assignment: Default::default(),
             director: DirectorId(0),

@@ -288,7 +288,9 @@ impl Diagnosis<'_> {
     fn none_runs(&self, kind: &str, is_one: impl Fn(Address) -> bool + Copy) -> Option<String> {
         let all_are_seen =
             self.config.parts.keys().all(|part| !is_one(*part) || self.parts.contains_key(part));
-        let has_time = |status: &Status| status.ready || status.draining;
+        let has_time = |status: &Status| {
+            status.ready || status.draining || (status.catches_up && status.kept_tick.is_some())
+        };
         let works = self.running(is_one).any(|(_, status)| has_time(status));
         let how =
             if self.running(is_one).next().is_some() { "has heard from the control group" } else { "runs" };

@@ -245,6 +245,7 @@ impl Answer {
             (false, true) if status.draining => "draining",
             (false, true) if status.disk_refuses => "disk is full or failing",
             (false, true) if status.unproven => "not yet trusted",
+            (false, true) if status.catches_up && status.kept_tick.is_some() => "catching up",
             (false, true) => "starting",
             (false, false) => "hung",
         };

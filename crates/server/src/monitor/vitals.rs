@@ -36,11 +36,14 @@ const OWNING_LASTS: Duration = Duration::from_secs(1);
 pub struct Status {
     /// Its loop turns, and none of its threads is stuck.
     pub healthy: bool,
-    /// It is healthy, has the venue's time, has not been asked to leave, and is neither `unproven` nor `disk_refuses`.
+    /// It is healthy, has the venue's time, has not been asked to leave, and is not `unproven`, `catches_up` or `disk_refuses`.
     pub ready: bool,
     /// For a log replica: it has not yet shown, since it started, that its disk lacks nothing. Until it has, no
     /// other disk of its group may be replaced.
     pub unproven: bool,
+    /// For a sim node: one of its lanes is still far behind the show.
+    #[serde(default)]
+    pub catches_up: bool,
     /// It has been asked to hand its work over.
     pub draining: bool,
     /// It is about to end, or an operator is about to drain or restart it. So nobody counts on it to take over.
@@ -207,6 +210,7 @@ impl Vitals {
             Event::CopyAwaits(ref others) => self.status.copy_awaits.clone_from(others),
             Event::DiskRefuses(refuses) => self.status.disk_refuses = refuses,
             Event::Trusted => (self.status.unproven, self.status.waits) = (false, None),
+            Event::CatchesUp(catches_up) => self.status.catches_up = catches_up,
             Event::Waits(ref what) => self.status.waits = Some(what.clone()),
             Event::Served { players, .. } => self.status.players = players,
             Event::Assembled { tick } => {
@@ -289,7 +293,11 @@ impl Vitals {
             cpu_s: Duration::try_from(clock_gettime(ClockId::ProcessCPUTime))
                 .unwrap_or_default()
                 .as_secs_f64(),
-            ready: healthy && self.status.ready && !self.status.unproven && !disk_refuses,
+            ready: healthy
+                && self.status.ready
+                && !self.status.unproven
+                && !self.status.catches_up
+                && !disk_refuses,
             worst_lag_ms: worst.map(|worst| worst.as_micros() as f64 / 1000.0),
             bodies: owned.map(|(bodies, _)| bodies).sum(),
             ..self.status.clone()
@@ -328,6 +336,7 @@ pub(crate) mod tests {
             director: Default::default(),
             kept: Checkpoint::opening(Venue::plaza()).into(),
             kept_hashes: Default::default(),
+            unsynced: None,
             archived: Tick::OPENING,
             overloaded: false,
             closed: false,

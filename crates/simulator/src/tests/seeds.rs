@@ -85,9 +85,8 @@ fn the_doors_open_again_though_there_are_as_many_lots_as_nodes() {
     keep_their_promises([2011217, 2012567, 2012945].into_iter().map(Script::mixed));
 }
 
-/// An open bug, which the last of those seeds shows on some deals: see `journal/shows-that-mix-features.md`.
+/// The last of those seeds showed this on some deals.
 #[test]
-#[should_panic(expected = "is not playing again")]
 fn everyone_plays_again_soon_though_a_lot_and_all_directors_die_long_after_the_last_checkpoint() {
     let ms = Duration::from_millis;
     let faults = vec![

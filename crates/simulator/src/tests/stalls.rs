@@ -120,7 +120,7 @@ fn after_a_long_wait_and_a_power_cut_one_node_and_one_director_go_on_with_slow_a
     stand_still_for_at_most(seconds(45), &shows);
 }
 
-/// The standby asks for reports from the old checkpoint, which no archive is there to give.
+/// The standby restarts when no archive is there to give a checkpoint.
 #[test]
 fn lanes_do_not_give_up_the_live_world_for_a_standby_that_nobody_is_waiting_for() {
     let mut faults =
@@ -240,10 +240,9 @@ fn the_schedule_holds_while_no_tick_is_final_for_25_seconds() {
     assert_eq!(shows[0].schedule_restarts, 0, "the schedule restarted");
 }
 
-/// Five seconds stand for the 20 minutes.
+/// Five seconds stand for the longest that the venue goes on without a checkpoint.
 #[test]
-#[should_panic(expected = "the schedule restarted")]
-fn the_schedule_holds_while_the_venue_waits_for_a_checkpoint() {
+fn the_schedule_holds_while_most_archives_are_away() {
     let faults = vec![fault(Harm::Kill, Victim::MostArchives, 3, 10)];
     let script =
         |calm| Script { length: seconds(15), faults: faults.clone(), most_unkept_ticks: 150, ..calm };
@@ -474,6 +473,24 @@ fn checkpoints_are_kept_while_any_director_reaches_most_of_the_archives() {
     let (length, most_unkept_ticks) = (seconds(17), 10 * TICKS_PER_SECOND);
     let shows = shows(2, |calm| Script { faults: faults.clone(), length, most_unkept_ticks, ..calm });
     stand_still_for_at_most(ms(500), &shows);
+    assert!(shows.iter().all(|show| show.most_unsynced_ticks < most_unkept_ticks), "{shows:#?}");
+}
+
+/// Nobody can give the kept checkpoint if all three are away, and nobody remembers the ticks since.
+#[test]
+fn sim_nodes_and_directors_restart_one_at_a_time_long_after_the_archives_have_gone() {
+    for away in [2, 3] {
+        let mut faults =
+            Vec::from_iter(archives().take(away).map(|archive| fault(Harm::Kill, archive, 3, 43)));
+        let victims = (0..5).map(sim).chain((0..3).map(director));
+        faults.extend(victims.zip(0..).map(|(victim, nth)| fault(Harm::Kill, victim, 28 + 2 * nth, 0)));
+        let shows = shows(2, |calm| Script { length: seconds(46), nodes: 5, faults: faults.clone(), ..calm });
+        stand_still_for_at_most(seconds(1), &shows);
+        assert!(
+            shows.iter().all(|show| show.most_unsynced_ticks > 1200 && show.deepest_replay <= 120),
+            "{shows:#?}"
+        );
+    }
 }
 
 /// A shard's seal waits for the control group's disks.

@@ -143,7 +143,7 @@ fn a_leader_that_is_cut_off_only_from_gates_or_directors_gives_way_once() {
 }
 
 #[test]
-fn with_no_checkpoint_kept_for_too_long_the_venue_waits_and_goes_on_when_one_is() {
+fn the_venue_does_not_wait_for_most_archives_and_lanes_start_from_the_one_that_is_left() {
     let siege = Fault::plain(seconds(3), Harm::Kill, Victim::MostArchives, seconds(15));
     let blow = Fault::plain(seconds(12), Harm::Kill, Victim::AllSims, seconds(1));
     (0..8).into_par_iter().for_each(|seed| {
@@ -151,8 +151,8 @@ fn with_no_checkpoint_kept_for_too_long_the_venue_waits_and_goes_on_when_one_is(
         let calm = Script::with_profile(FaultProfile::Calm, seed);
         let show = play(&Script { profile, length, faults, most_unkept_ticks: 150, ..calm });
         let show = show.unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
-        assert!((120..=150).contains(&show.deepest_replay), "seed {seed}: {show:#?}");
-        assert_eq!(show.schedule_restarts, 1, "seed {seed}");
+        assert!(show.most_unsynced_ticks > 300 && show.deepest_replay <= 60, "seed {seed}: {show:#?}");
+        assert_eq!(show.schedule_restarts, 0, "seed {seed}");
     });
 }
 
@@ -264,14 +264,14 @@ fn in_overload_joins_are_refused_no_tick_is_late_and_the_doors_open_again_by_the
 }
 
 #[test]
-fn a_lot_is_recovered_from_a_checkpoint_older_than_its_neighbours_remember() {
+fn a_lot_is_recovered_in_two_seconds_though_the_kept_checkpoint_is_older_than_its_neighbours_remember() {
     let siege = Fault::plain(seconds(3), Harm::Kill, Victim::MostArchives, seconds(40));
     for victim in [Victim::WholeLot, Victim::AllSims, Victim::AllDirectors] {
         let blow = Fault::plain(seconds(27), Harm::Kill, victim, seconds(1));
         for (seed, show) in shows_of(seconds(40), FaultProfile::Storm, &[siege, blow]) {
-            assert!(show.deepest_replay > 600, "seed {seed}, {victim:?}: {}", show.deepest_replay);
+            assert!(show.most_unsynced_ticks > 600, "seed {seed}, {victim:?}: {}", show.most_unsynced_ticks);
             assert!(
-                show.longest_standstill < seconds(10),
+                show.longest_standstill < blow.lasts + seconds(2),
                 "seed {seed}, {victim:?}: {:?}",
                 show.longest_standstill
             );
@@ -279,17 +279,20 @@ fn a_lot_is_recovered_from_a_checkpoint_older_than_its_neighbours_remember() {
     }
 }
 
+/// Nobody has the latest checkpoint any more, so an archive computes it again.
 #[test]
 fn a_long_replay_from_slow_disks_is_many_times_quicker_than_the_show() {
     let siege = Fault::plain(seconds(0), Harm::Full, Victim::MostArchives, seconds(27));
-    let faults = vec![siege, Fault::plain(seconds(23), Harm::Kill, Victim::AllDirectors, seconds(0))];
+    let faults = vec![siege, Fault::plain(seconds(23), Harm::Kill, Victim::All, seconds(0))];
     (0..8).into_par_iter().for_each(|seed| {
         let (profile, length, longest_job) = (FaultProfile::Storm, seconds(30), Duration::from_millis(20));
         let calm = Script::with_profile(FaultProfile::Calm, seed);
         let show = play(&Script { profile, length, longest_job, faults: faults.clone(), ..calm });
         let show = show.unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
-        // The lanes wait 3 s before they go back, which leaves a third of the 23 s for stepping them again.
-        assert!(show.deepest_replay > 600 && show.longest_standstill < seconds(10), "seed {seed}: {show:#?}");
+        assert!(
+            show.most_unsynced_ticks > 600 && show.longest_standstill < seconds(10),
+            "seed {seed}: {show:#?}"
+        );
     });
 }
 

@@ -43,6 +43,14 @@ impl Checkpoints {
         read.inspect_err(|error| tracing::warn!(%tick, %error, "a checkpoint is unreadable")).ok()
     }
 
+    /// The last that can be read, of those up to this tick.
+    pub fn load_last(&self, through: Tick) -> Option<FullCheckpoint> {
+        let paths = self.files.list(&self.folder).ok()?;
+        let tick =
+            |path: &PathBuf| path.file_name()?.to_str()?.strip_suffix(".checkpoint")?.parse().ok().map(Tick);
+        paths.iter().rev().filter_map(tick).filter(|&tick| tick <= through).find_map(|tick| self.load(tick))
+    }
+
     /// That of the latest checkpoint which has one, and can be read.
     pub fn last_receipt(&self) -> io::Result<Option<Receipt>> {
         let mut paths = self.files.list(&self.folder)?;

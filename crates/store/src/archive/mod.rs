@@ -345,6 +345,7 @@ impl Worker<Archive> for ArchiveWorker {
                 Done::Saved { tick, synced: saved.is_ok() }
             }
             Job::Load(tick) => self.load(tick),
+            Job::LoadLast(tick) => Done::LoadedLast(self.disk.time(|| self.checkpoints.load_last(tick))),
             Job::Rebuild(checkpoint) => {
                 self.rebuild(checkpoint.clone()).unwrap_or(Done::Loaded(checkpoint.tick, None))
             }

@@ -27,7 +27,7 @@ pub struct CheckpointPart {
     pub bodies: Packed<Body>,
 }
 
-/// Anyone to an archive, which answers with a [`CheckpointPart`] or, if it has none, not at all. The asker checks
+/// Anyone to an archive or to one of the lot's nodes, which answers with a [`CheckpointPart`] or, if it has none, not at all. The asker checks
 /// the answer against the [`Checkpoint`].
 ///
 /// An archive that is sent a [`SyncCheckpoint`] and lacks one of its lots sends this to the other

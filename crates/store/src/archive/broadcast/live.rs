@@ -81,8 +81,8 @@ impl Desk {
             papers.ticks.drain(..surplus);
             self.has_news.notify_all();
         }
-        let kept = cluster_state?.kept.tick;
-        let is_stale = kept > *papers.reached.get_or_insert(kept) + STALE_TICKS;
+        let latest = cluster_state?.latest().tick;
+        let is_stale = latest > *papers.reached.get_or_insert(latest) + STALE_TICKS;
         is_stale.then(|| papers.failure.clone().unwrap_or("the archive or the place is too slow".into()))
     }
 
@@ -101,10 +101,10 @@ impl Desk {
         self.cluster_state_at(Tick::OPENING)
     }
 
-    /// Waits for one whose kept checkpoint has come to `tick`. That tells of every switch up to there.
+    /// Waits for one whose latest checkpoint has come to `tick`. That tells of every switch up to there.
     fn cluster_state_at(&self, tick: Tick) -> Arc<ClusterState> {
         let is_behind =
-            |papers: &mut Papers| papers.cluster_state.as_ref().is_none_or(|it| it.kept.tick < tick);
+            |papers: &mut Papers| papers.cluster_state.as_ref().is_none_or(|it| it.latest().tick < tick);
         let papers = self.has_news.wait_while(self.papers(), is_behind);
         papers.expect("nobody panics at the desk").cluster_state.clone().expect("it has waited for one")
     }
@@ -264,7 +264,7 @@ impl Studio {
         let mut shoot = Shoot::through_history(history, start, Breaks::LeftOut, &takes)?;
         loop {
             let cluster_state = self.desk.cluster_state();
-            let confirmed = shoot.camera.confirm(cluster_state.kept.tick, cluster_state.kept.digest);
+            let confirmed = shoot.camera.confirm(cluster_state.latest().tick, cluster_state.latest().digest);
             shoot.pass_on(confirmed)?;
             let tick = shoot.camera.tick().next();
             match self.desk.take(tick, &cluster_state) {
@@ -297,7 +297,7 @@ impl Studio {
         taken: Receiver<Take>,
     ) -> anyhow::Result<()> {
         for take in &taken {
-            if take.last > index.through && take.last + REEL_TICKS > self.desk.cluster_state().kept.tick {
+            if take.last > index.through && take.last + REEL_TICKS > self.desk.cluster_state().latest().tick {
                 thread::sleep(TICK * RANK_GAP_TICKS * self.id.0.into());
             }
             let mut batch = Vec::from_iter([take].into_iter().chain(taken.try_iter()).take(Outlet::BATCH));

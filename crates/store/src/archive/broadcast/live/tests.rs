@@ -37,6 +37,7 @@ impl Rig {
             director: Default::default(),
             kept: Checkpoint { tick: archived, ..Checkpoint::opening(Venue::plaza()) }.into(),
             kept_hashes: Default::default(),
+            unsynced: None,
             archived,
             overloaded: false,
             closed: false,

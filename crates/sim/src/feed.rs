@@ -206,10 +206,12 @@ impl Feed {
 
     pub fn hear(&mut self, now: Time, shard: ShardId, replica: ReplicaId, answer: Inputs) {
         let Some(shard_inputs) = self.by_shard.get_mut(shard.index()) else { return };
-        let Some(pull) = shard_inputs.pull.take_if(|pull| pull.message.tag == answer.tag) else { return };
+        // A faulty replica may answer before the seal. The next is then asked, as if it had been silent.
+        let is_answered =
+            |pull: &mut Pull| pull.message.tag == answer.tag && pull.message.from <= answer.sealed;
+        let Some(pull) = shard_inputs.pull.take_if(is_answered) else { return };
         // The seal of an earlier tick lacks all that has come since.
         shard_inputs.preview.take_if(|_| answer.sealed + WINDOW_TICKS >= self.previewed);
-        assert!(answer.sealed >= pull.message.from, "the log answered a pull before its seal");
         let whole = matches!(pull.message.bodies, Whose::These { .. });
         learn(&mut shard_inputs.usual, now.since(pull.seal_due));
         shard_inputs.source.answered(now, replica, answer.leader);
@@ -336,6 +338,21 @@ impl ShardInputs {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_answer_that_comes_before_its_seal_is_dropped_and_the_true_one_is_taken() {
+        let (layout, tick) = (Layout { shards: 1, replicas: 3, directors: 1, archives: 1 }, Tick(100));
+        let mut feed = Feed { aim: Some(tick), ..Feed::new(LotId(0), layout) };
+        let pull = feed.by_shard[0].pull_for(LotId(0), tick, Vec::new(), false);
+        let tag = pull.message.tag;
+        feed.by_shard[0].pull = Some(pull);
+        let is_sealed_after = [tick - 1, tick].map(|sealed| {
+            let answer = Inputs { tag, index: LogEnd::default(), sealed, inputs: Vec::new(), leader: None };
+            feed.hear(Time::default(), ShardId(0), ReplicaId(1), answer);
+            feed.sealed().is_some()
+        });
+        assert_eq!(is_sealed_after, [false, true]);
+    }
 
     #[test]
     fn a_preview_is_still_awaited_after_the_late_seal_of_an_earlier_tick() {

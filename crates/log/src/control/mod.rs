@@ -36,6 +36,7 @@ mod succession;
 mod tests;
 mod ticket_checks;
 mod ushers;
+mod vetting;
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, VecDeque};
@@ -276,6 +277,7 @@ impl Control {
         let due = self.pace.due(now, sealed, schedule);
         match leader_state.next_entry(leader_time, due, &self.state, &self.settings) {
             Some(control_entry) => {
+                assert_eq!(vetting::flaw_in(&control_entry, &self.state), None, "an entry was not proposed");
                 leader_state.calls.obstacles =
                     self.door_watch.obstacles(now, &self.state, self.settings.capacity);
                 let start = Some(self.start).filter(|start| !self.state.lineage().has(start.id));

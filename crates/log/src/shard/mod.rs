@@ -400,7 +400,10 @@ impl Shard {
                 log.seals(now);
             }
             let waited = self.waits.take(now, due.since(uncommitted.sealed) as u32);
-            uncommitted.propose(now, due, waited, |batch| log.propose(encode(batch)));
+            uncommitted.propose(now, due, waited, |batch| {
+                assert_eq!(self.state.flaw_in(batch), None, "an entry was not proposed");
+                log.propose(encode(batch))
+            });
             self.last_batch = now;
         }
         if is_delayed {

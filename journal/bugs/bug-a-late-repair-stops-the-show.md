@@ -16,4 +16,7 @@
 
 **Second fix.** A running holder was still displaced, and its group had two replicas for about 10 s. If one of them restarted then, it waited for the displaced one, which could not come back.
 We had thought that a pending move would have to be taken back. Instead the group now [evicts the holder first](../one-rule-for-a-bad-replica.md), which can be undone, and the new machine starts only after that.
-`the_show_goes_on_though_a_machine_restarts_just_after_a_repair_has_displaced_running_replicas` was an expected failure, and passes. A pending replica that is started by itself, with `run PART`, is not held back.
+`the_show_goes_on_though_a_machine_restarts_just_after_a_repair_has_displaced_running_replicas` was an expected failure, and passes.
+
+**Third fix (J21).** An independent review noted that a pending replica which was started by itself, with `run PART`, still shut the holder out at once. Nothing would then have let it in, as that is a supervisor's work.
+It now refuses to start, and names the command to use. The test is `a_replica_that_is_being_moved_does_not_start_without_its_supervisor`.

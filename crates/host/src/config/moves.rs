@@ -198,10 +198,18 @@ impl Config {
     pub fn at_home_as(self, home: &Path, part: Address) -> anyhow::Result<Config> {
         let meant = std::env::var(OWN_POST).unwrap_or(self.post(part)?.inner.clone());
         let config = self.at_home(home)?;
-        let Post { inner, replaces, .. } = config.post(part)?;
+        let Post { inner, replaces, is_pending, machine, .. } = config.post(part)?;
         anyhow::ensure!(
             replaces.is_empty() || *inner == meant,
             "{part} has been moved to {inner}, so it is not needed here"
+        );
+        // It would shut the old replica out at once, and only a supervisor can have it let in.
+        anyhow::ensure!(
+            !is_pending || std::env::var_os(OWN_POST).is_some(),
+            misuse!(
+                "{part} is being moved here, and its group must first make way for it; start it with `quayside run --machine {}`",
+                machine.0
+            )
         );
         Ok(config)
     }

@@ -434,6 +434,22 @@ fn the_show_goes_on_though_a_machine_restarts_just_after_a_repair_has_displaced_
 }
 
 #[test]
+fn a_replica_that_is_being_moved_does_not_start_without_its_supervisor() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    machines.kill(2);
+    machines.insist(&format!("repair --machine 2 --host {}", machines.hosts[5]));
+    let alone = "run control-2 --config show/machines/5/cluster.toml --data disk-5";
+    let (mut command, said) = (process::child(Path::new(PROGRAM)), machines.top.path().join("said"));
+    let mut part =
+        Child::spawn(command.args(alone.split(' ')).current_dir(machines.top.path()), &said).unwrap();
+    wait_until("it has refused", || part.ended().is_some());
+    assert!(fs::read_to_string(said).unwrap().contains("start it with `quayside run --machine 5`"));
+    assert!(
+        !fs::read_to_string(machines.disk(0).join("moves.json")).unwrap_or_default().contains("control-2")
+    );
+}
+
+#[test]
 fn a_part_that_cannot_start_after_a_reboot_does_not_end_its_machines_replicas() {
     let (_turn, mut machines) = (take_turn(), Machines::start());
     let config = machines.config();

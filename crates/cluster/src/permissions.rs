@@ -59,6 +59,11 @@ impl Permissions {
         {
             return Err(Denial::Forbidden(name));
         }
+        let message = match message {
+            // The timekeepers move their clock forward to an asker's. Any part may ask, but only the log has a say.
+            Message::AskTime(ask) if !matches!(from, Address::Log(..)) => AskTime { has: None, ..ask }.into(),
+            other => other,
+        };
         let Address::Gate(gate) = from else { return Ok(message) };
         if !is_modest(&message) {
             return Err(Denial::Excessive(name));
@@ -72,11 +77,7 @@ impl Permissions {
         {
             return Err(Denial::TooOften(name));
         }
-        Ok(match message {
-            // The timekeepers move their clock forward to an asker's. A gate may ask, but has no say.
-            Message::AskTime(ask) => AskTime { has: None, ..ask }.into(),
-            other => other,
-        })
+        Ok(message)
     }
 }
 
@@ -189,9 +190,15 @@ mod tests {
     }
 
     #[test]
-    fn a_gate_may_ask_the_time_but_not_tell_it() {
+    fn any_part_may_ask_the_time_but_only_a_replica_can_move_the_clock() {
         let ask = AskTime { life: 1, asked: Duration::ZERO, has: Some((Time(1 << 60), Setting(7))) };
-        assert_eq!(check(GATE, CONTROL, ask), Ok(AskTime { has: None, ..ask }.into()));
+        for part in ["gate-0", "sim-3", "director-1", "archive-0"] {
+            assert_eq!(
+                check(part.parse().unwrap(), CONTROL, ask),
+                Ok(AskTime { has: None, ..ask }.into()),
+                "{part}"
+            );
+        }
         assert_eq!(check(SHARD, CONTROL, ask), Ok(ask.into()));
     }
 

@@ -6,7 +6,7 @@
 //! median of what the timekeepers say.
 //!
 //! Timekeepers that all restart set it anew, while others may still have the old time. Nobody's clock can go back,
-//! so of two settings the later wins.
+//! so of two settings the later wins. Only a replica's counts, as other parts' keys are trusted less.
 //!
 //! Wall clocks that were wrong at a cold start leave the venue's clock wrong for as long as any process runs. A
 //! show needs only that all agree, so that is left alone. Only tickets are dated by the world outside, and they are

@@ -24,7 +24,7 @@ mod old_ticks;
 mod renewals;
 mod rig;
 mod sessions;
-mod stolen_gate;
+mod stolen_keys;
 mod storms;
 mod turns;
 mod witness;

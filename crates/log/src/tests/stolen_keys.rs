@@ -1,10 +1,11 @@
-//! What a stolen gate's key can make the replicas do to each other (P11).
+//! What a part's stolen key can make the replicas do (P11).
 
 use std::time::Duration;
 
 use quayside_cluster::Address;
-use quayside_cluster::protocol::address::{GateId, Group};
+use quayside_cluster::protocol::address::{ArchiveId, GateId, Group};
 use quayside_cluster::protocol::calls::PullSanctions;
+use quayside_cluster::protocol::control::Proposal;
 use quayside_cluster::protocol::message::{Hail, SessionRequest};
 use quayside_wire::Time;
 
@@ -50,4 +51,23 @@ fn a_gate_that_claims_to_hear_no_leader_moves_the_lead_only_a_few_times_a_minute
         .filter(|&&(at, who)| at > began && matches!(who, Address::Log(Group::Control, _)));
     let moves = moves.count();
     assert!((1..=6).contains(&moves), "the lead moved {moves} times");
+}
+
+/// An open bug: see `journal/what-a-stolen-key-can-still-do.md`. The log drops the ticks that it takes to be stored.
+#[test]
+#[should_panic(expected = "one archive's word was taken")]
+fn the_log_takes_no_tick_to_be_stored_on_the_word_of_one_archive_of_three() {
+    let mut rig = Rig::new(1, 1, 3, 9);
+    (rig.layout.archives, rig.witness.archiving) = (3, false);
+    rig.run_for(Duration::from_secs(3));
+    for replica in rig.layout.replicas_of(Group::Control) {
+        rig.kill(replica);
+        rig.start(replica);
+        rig.run_for(Duration::from_secs(1));
+    }
+    let (before, sealed) = (rig.witness.cluster_state().archived, rig.last_seal(Group::Control));
+    assert!(sealed > before + 60);
+    rig.witness.propose(Address::Archive(ArchiveId(2)), Proposal::Archived(sealed, Default::default()));
+    rig.run_for(Duration::from_secs(1));
+    assert_eq!(rig.witness.cluster_state().archived, before, "one archive's word was taken");
 }

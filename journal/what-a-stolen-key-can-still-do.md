@@ -7,7 +7,7 @@
 A sim node, a director or an archive could move the venue's clock forward, by any amount, with one question about the time. They had that say because timekeepers that all restart may set the clock earlier than a survivor has it.
 Gates never had it, and fall back or start again instead. Now that holds for every part but a replica. The test is `any_part_may_ask_the_time_but_only_a_replica_can_move_the_clock`.
 
-It costs something only if every replica of every group restarts, with wall clocks that are behind, while other parts run on. Those are then ahead for up to a minute, or end and are started again.
+It costs something only if every replica of every group restarts, with wall clocks that are behind, while other parts run on. Those then [end within seconds](bugs/bug-tc2-a-gate-keeps-a-later-clock.md), and are started again.
 
 ## Open: an archive can make the log drop ticks that are not stored
 

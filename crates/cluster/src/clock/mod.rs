@@ -46,6 +46,8 @@ const WAIT_FOR_ALL: Duration = Duration::from_millis(200);
 const FALL_BACK_ONE_IN: i64 = 10;
 /// Clocks of two settings that are further apart than this would take too long to meet in that way.
 const APART: Duration = Duration::from_millis(100);
+/// By then a replica that has the later time has told the timekeepers, and they have been asked again.
+const APART_FOR: Duration = Duration::from_millis(2500);
 /// The wall clocks steer by one part in this many: twice the drift of a poor crystal.
 const STEER_ONE_IN: i64 = 5000;
 
@@ -109,6 +111,8 @@ pub struct Clock {
     setting: Setting,
     /// How far ahead the clock was at `corrected`. It loses that gradually, as it may not run backwards.
     excess: i64,
+    /// Since when that has been over [`APART`].
+    apart_since: Option<Duration>,
     /// How far ahead the wall clocks were at `corrected`. It is steered that far and no further.
     steering: i64,
     corrected: Duration,
@@ -132,6 +136,7 @@ impl Clock {
             offset: None,
             setting: Setting::default(),
             excess: 0,
+            apart_since: None,
             steering: 0,
             corrected: Duration::ZERO,
             wall_offset: WallOffset::default(),
@@ -202,9 +207,11 @@ impl Clock {
         }
     }
 
-    /// Whether it is so far ahead of the timekeepers that it would take a minute to fall back.
+    /// Whether it stays ahead of the timekeepers, or is so far ahead that it would take a minute to fall back. Its part must
+    /// then start again, as it cannot go back in time.
     pub fn is_stranded(&self) -> bool {
-        self.excess > 60_000_000 / FALL_BACK_ONE_IN
+        let stays_apart = self.apart_since.is_some_and(|since| self.corrected > since + APART_FOR);
+        stays_apart || self.excess > 60_000_000 / FALL_BACK_ONE_IN
     }
 
     /// As an uptime.
@@ -265,6 +272,7 @@ impl Clock {
         let agreed = self.agreed(local, Some(ours)).unwrap_or(ours);
         self.offset = Some(ours.max(agreed));
         self.excess = (ours - agreed).max(0);
+        self.apart_since = self.apart_since.or(Some(local.uptime)).filter(|_| self.excess > micros(APART));
         self.steering = self.walls(local, Some(agreed)).map_or(0, |walls| walls - agreed);
         self.corrected = local.uptime;
     }

@@ -474,6 +474,10 @@ pub enum Obstacle {
     Waiting,
     #[error("others are in the queue before them (see `operate queue`)")]
     Queue,
+    #[error("the venue has no free ground left")]
+    NoGround,
+    #[error("an area that some tickets name has no free ground left")]
+    FullArea,
 }
 
 /// A player who is in the venue.

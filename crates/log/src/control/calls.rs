@@ -10,7 +10,7 @@ use quayside_cluster::protocol::set_list::SetCommand;
 use quayside_wire::{Area, NO_BODY, PlayerId};
 use quayside_world::{BodyId, Ground, Lattice, Zone};
 
-use super::session_manager::bounds;
+use super::areas::bounds;
 use super::state::{ControlEntry, ControlState, Departure, Member};
 
 /// In one answer.

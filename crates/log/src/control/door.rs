@@ -1,19 +1,23 @@
 //! Joiners are landed by the thread that seals ticks. None may hold that up, or keep others out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quayside_cluster::protocol::address::{DirectorId, GateId, Group, NodeId};
 use quayside_cluster::protocol::assignment::{Assignment, LotAssignment};
+use quayside_cluster::protocol::calls::{LeaderTime, Obstacle};
 use quayside_cluster::protocol::control::{Plan, Proposal};
 use quayside_cluster::protocol::home_shards::HomeShards;
 use quayside_cluster::protocol::ids::{AssignmentId, SessionKey};
-use quayside_cluster::protocol::message::{Findings, JoinRequest, SessionRequest};
+use quayside_cluster::protocol::message::{
+    Findings, JoinRequest, Places, SessionEnd, SessionRequest, WaitRequest,
+};
 use quayside_cluster::{Address, Message, Outbox};
-use quayside_wire::{Area, Numbering, PlayerId, Schedule, SessionId, Ticket, Time};
-use quayside_world::{Bounds, Headcount, Place, Tick, Venue};
+use quayside_wire::{Area, Numbering, PlayerId, Schedule, SessionId, Standing, Ticket, Time, Turnaway};
+use quayside_world::{Block, Bounds, Headcount, Place, Tick, Venue, units};
 
 use super::leader_state::LeaderState;
+use super::obstacles::DoorWatch;
 use super::pace::Due;
 use super::state::ControlState;
 use crate::Settings;
@@ -32,14 +36,28 @@ struct Door {
     asking: Vec<JoinRequest>,
     /// Of the one gate.
     home_shards: HomeShards,
+    /// Headcounts come.
+    is_surveyed: bool,
+    /// What each who queues was last told, and when they will ask again.
+    standings: BTreeMap<SessionKey, (Standing, Time)>,
 }
 
 impl Door {
     fn new(venue: Venue) -> Door {
         let settings = Settings { venue, ..settings(Group::Control, u32::MAX) };
-        let (leader, state, places, asking, home_shards) = Default::default();
-        let mut door =
-            Door { leader, state, settings, now: Time(1 << 50), players: 0, places, asking, home_shards };
+        let (leader, state, places, asking, home_shards, standings) = Default::default();
+        let mut door = Door {
+            leader,
+            state,
+            settings,
+            now: Time(1 << 50),
+            players: 0,
+            places,
+            asking,
+            home_shards,
+            is_surveyed: true,
+            standings,
+        };
         door.seal();
         let by_lot = vec![LotAssignment { owner: NodeId(0), understudies: Vec::new() }];
         let assignment = Some(Assignment { id: AssignmentId(1), by_lot });
@@ -65,10 +83,17 @@ impl Door {
     }
 
     fn seal(&mut self) {
-        let Door { leader, state, settings, now, asking, home_shards, .. } = self;
+        let Door { leader, state, settings, now, asking, home_shards, standings, .. } = self;
         asking.retain(|request| state.body_of(request.session).is_none());
         if state.cluster_state.is_some() {
-            let joins = asking.iter().map(|request| JoinRequest { asked: *now, ..request.clone() }).collect();
+            let is_due = |it: &&JoinRequest| standings.get(&it.session).is_none_or(|&(_, due)| due <= *now);
+            let hello = |request: &JoinRequest| {
+                let is_ready = standings.get(&request.session).is_some_and(|it| it.0.is_called());
+                let wait = request.wait.map(|it| WaitRequest { is_ready, ..it });
+                JoinRequest { asked: *now, wait, ..request.clone() }
+            };
+            let joins = asking.iter().filter(is_due).map(hello).collect();
+            leader.session_manager.hear_places(Places(10_000 + state.members.len() as u32), state.sealed);
             let request = SessionRequest { joins, home_shards: *home_shards, ..SessionRequest::default() };
             leader.session_manager.hear_session_request(*now, Address::Gate(GateId(0)), request, state);
         }
@@ -77,15 +102,58 @@ impl Door {
             leader.session_manager.check_tickets(*now, &settings.tickets);
         }
         let through = state.sealed.next();
-        if through.0.is_multiple_of(6) {
-            leader.session_manager.landings.recount(&Headcount::of(through, self.places.iter().copied()));
+        if through.0.is_multiple_of(6) && self.is_surveyed {
+            leader
+                .session_manager
+                .areas
+                .landings
+                .recount(&Headcount::of(through, self.places.iter().copied()));
         }
         let schedule = (through == Tick(1)).then_some(Schedule { tick: through, starts: *now });
-        let entry =
-            leader.next_entry(Default::default(), Some(Due { through, schedule }), state, settings).unwrap();
+        let entry = leader
+            .next_entry(LeaderTime { term: 1, time: *now }, Some(Due { through, schedule }), state, settings)
+            .unwrap();
         self.places.extend(entry.tick_events[0].joins.iter().map(|join| join.place));
         state.apply(&entry);
-        leader.committed(state, &mut Outbox::default());
+        let mut out = Outbox::default();
+        leader.committed(state, &mut out);
+        for (_, message) in out.messages {
+            let Message::SessionReply(reply) = message else { continue };
+            standings
+                .extend(reply.standings.into_iter().map(|(session, it)| (session, (it, *now + it.again()))));
+        }
+    }
+
+    fn run_for(&mut self, seconds: u64) {
+        (0..30 * seconds).for_each(|_| self.seal());
+    }
+
+    /// As one who is willing to wait.
+    fn queue(&mut self, area: Area) -> SessionKey {
+        self.knock(area, None);
+        // No two come in the same microsecond.
+        self.now = self.now + Duration::from_micros(1);
+        let request = self.asking.last_mut().unwrap();
+        let came = self.now;
+        request.wait = Some(WaitRequest {
+            came,
+            stub: None,
+            priority: 0,
+            is_ready: false,
+            has_gone: false,
+            gives_up: false,
+        });
+        request.session
+    }
+
+    fn obstacles(&self) -> Vec<Obstacle> {
+        let all = DoorWatch::default().obstacles(
+            self.now,
+            &self.state,
+            u32::MAX,
+            &self.leader.session_manager.areas,
+        );
+        all.into_iter().filter(|&it| it != Obstacle::NoGate).collect()
     }
 
     fn inside(&self) -> u64 {
@@ -190,4 +258,112 @@ fn joiners_get_bodies_of_their_gates_home_shards_and_the_ids_between_are_closed(
         Vec::from_iter(asked.into_iter().map(|body| body.0))
     };
     assert_eq!([door.now, door.now + Duration::from_secs(1)].map(&mut inquire), [vec![1, 3, 5], vec![]]);
+}
+
+fn pen() -> Area {
+    Area::Rect(Bounds::from_metres([0.0, 0.0, 4.0, 4.0]))
+}
+
+/// The plaza has a walled pen, for which 300 have queued. With those who still wait, in their order.
+fn door_with_a_full_pen() -> (Door, Vec<SessionKey>) {
+    let wall = |rect| Block { rect: Bounds::from_metres(rect), height: units(2.0), underside: 0 };
+    let blocks = vec![wall([0.0, 4.0, 5.0, 5.0]), wall([4.0, 0.0, 5.0, 4.0])];
+    let mut door = Door::new(Venue { blocks, ..Venue::plaza() });
+    door.settings.capacity = 150;
+    let mut fans = Vec::from_iter((0..300).map(|_| door.queue(pen())));
+    door.run_for(8);
+    fans.retain(|&it| door.state.body_of(it).is_none());
+    assert_eq!((door.inside(), fans.len()), (96, 204));
+    (door, fans)
+}
+
+#[test]
+fn a_full_area_holds_up_only_those_who_want_it_and_the_operator_is_told_of_them_all() {
+    let (mut door, waiting) = door_with_a_full_pen();
+    door.queue(pit());
+    door.knock(pit(), None);
+    door.knock(pen(), None);
+    let impatient = door.asking.last().unwrap().session;
+    door.run_for(1);
+    assert_eq!(door.inside(), 98, "those for the empty pit are kept out");
+    door.run_for(3);
+    assert_eq!(door.state.past.end_of(impatient), Some(SessionEnd::TurnedAway(Turnaway::Full)));
+    assert_eq!((door.leader.calls.queue.waiting, door.obstacles()), (204, vec![Obstacle::FullArea]));
+    assert!(waiting.iter().zip(1..).all(|(session, place)| door.standings[session].0.place == place));
+}
+
+#[test]
+fn those_who_wait_for_an_area_get_its_freed_ground_in_their_order_also_from_a_new_leader() {
+    let (mut door, mut waiting) = door_with_a_full_pen();
+    (door.leader, door.state) = (LeaderState::default(), ControlState::restore(&crate::encode(&door.state)));
+    // The first has gone, and a newcomer must not pass the others.
+    let gone = waiting.remove(0);
+    door.asking.retain(|it| it.session != gone);
+    waiting.push(door.queue(pen()));
+    door.places.clear();
+    door.run_for(40);
+    let entered = Vec::from_iter(door.state.members.values().skip(96).map(|it| it.session));
+    assert_eq!(entered, waiting[..54]);
+}
+
+#[test]
+fn one_who_waits_for_a_full_area_gets_in_with_a_ticket_for_another() {
+    let (mut door, waiting) = door_with_a_full_pen();
+    let last = waiting[203];
+    door.asking.last_mut().unwrap().ticket =
+        issuer().issue(&Ticket::new(last.player, pit(), Time::NEVER)).into();
+    door.run_for(8);
+    assert!(door.state.body_of(last).is_some());
+}
+
+/// 300 knock at a room of 6 by 6 m.
+fn door_of_a_packed_room() -> Door {
+    let mut door = Door::new(Venue::hall(Place::from_metres(6.0, 6.0), Vec::new()));
+    (0..300).for_each(|_| door.knock(Area::Anywhere, None));
+    door.run_for(1);
+    assert!((150..250).contains(&door.inside()));
+    door
+}
+
+#[test]
+fn with_no_ground_left_every_join_is_answered_and_the_doors_say_why_until_there_is_some() {
+    let mut door = door_of_a_packed_room();
+    door.run_for(3);
+    let is_refused =
+        |it: &JoinRequest| door.state.past.end_of(it.session) == Some(SessionEnd::TurnedAway(Turnaway::Full));
+    assert!(door.asking.iter().all(is_refused));
+    door.asking.clear();
+    door.run_for(10);
+    assert_eq!(door.obstacles(), [Obstacle::NoGround]);
+    door.places.clear();
+    door.run_for(1);
+    assert_eq!(door.obstacles(), []);
+}
+
+#[test]
+fn a_new_leader_lands_nobody_until_it_knows_where_the_crowd_is() {
+    let mut door = door_of_a_packed_room();
+    let packed = door.inside();
+    (door.leader, door.is_surveyed) = (LeaderState::default(), false);
+    // This one is from before the last joins.
+    door.leader.session_manager.areas.landings.recount(&Headcount::of(Tick(6), []));
+    door.run_for(1);
+    assert_eq!((door.inside(), door.obstacles()), (packed, vec![Obstacle::Waiting]));
+    door.is_surveyed = true;
+    door.places.truncate(100);
+    door.run_for(1);
+    assert!(door.inside() > packed);
+}
+
+#[test]
+fn a_restart_of_the_schedule_does_not_date_a_sessions_end_after_a_stub_from_the_outage() {
+    let mut door = Door::new(Venue::plaza());
+    door.knock(Area::Zone("nowhere".into()), None);
+    door.run_for(1);
+    let (before, stub) = (door.now - Duration::from_secs(2), door.now + Duration::from_secs(2));
+    let (through, starts) = (door.state.sealed.next(), door.now + Duration::from_secs(30));
+    let due = Due { through, schedule: Some(Schedule { tick: through, starts }) };
+    let entry = door.leader.next_entry(Default::default(), Some(due), &door.state, &door.settings).unwrap();
+    door.state.apply(&entry);
+    assert_eq!([before, stub].map(|time| door.state.may_have_left_since(PlayerId(1), time)), [true, false]);
 }

@@ -58,7 +58,7 @@ pub struct Joiner {
     number: u64,
     /// When its latest hello arrived.
     pub asked: Time,
-    ticket: Arc<str>,
+    pub ticket: Arc<str>,
 }
 
 #[cfg(test)]

@@ -39,7 +39,7 @@ impl LeaderState {
             plan.headcount
                 .take()
                 .iter()
-                .for_each(|headcount| self.session_manager.landings.recount(headcount));
+                .for_each(|headcount| self.session_manager.areas.landings.recount(headcount));
             self.ushers.hear(std::mem::take(&mut plan.stragglers));
         }
         let most = if matches!(from, Address::Gate(_)) { MOST_FROM_GATES } else { MOST_PROPOSALS };
@@ -122,7 +122,9 @@ impl LeaderState {
         let in_force = &cluster_state.admission.ticket_keys;
         state.known_keys.record_in(&mut tick_events, in_force, settings.tickets.key_in_file());
         self.session_manager.admit(now, state, settings, control_entry, &mut tick_events);
-        self.ushers.show_out(state, &mut self.session_manager.landings, &mut tick_events.relocations);
+        let areas = &mut self.session_manager.areas;
+        self.ushers.show_out(state, &mut areas.landings, &mut tick_events.relocations);
+        areas.look_around(state);
         tick_events.players = control_entry.sessions.iter().map(|session| session.player).collect();
         tick_events.memos = state.memos.events_for(&tick_events, state.pending.memos.clone());
         tick_events.member_hashes = member_hashes_after(

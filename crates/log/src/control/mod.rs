@@ -1,6 +1,7 @@
 //! The control group: opens the world, lets bodies in and out, records plans, and seals each tick's events.
 
 mod archive_marks;
+mod areas;
 mod bans;
 mod body_ids;
 mod call_queue;
@@ -278,8 +279,9 @@ impl Control {
         match leader_state.next_entry(leader_time, due, &self.state, &self.settings) {
             Some(control_entry) => {
                 assert_eq!(vetting::flaw_in(&control_entry, &self.state), None, "an entry was not proposed");
+                let areas = &leader_state.session_manager.areas;
                 leader_state.calls.obstacles =
-                    self.door_watch.obstacles(now, &self.state, self.settings.capacity);
+                    self.door_watch.obstacles(now, &self.state, self.settings.capacity, areas);
                 let start = Some(self.start).filter(|start| !self.state.lineage().has(start.id));
                 let secret = Some(self.settings.secret).filter(|_| self.state.secret.is_none());
                 log.propose(encode(&ControlEntry { start, secret, ..control_entry }));

@@ -6,6 +6,7 @@ use quayside_cluster::Message;
 use quayside_cluster::protocol::calls::Obstacle;
 use quayside_wire::Time;
 
+use super::areas::Areas;
 use super::directory::is_current;
 use super::state::ControlState;
 
@@ -35,14 +36,17 @@ impl DoorWatch {
         }
     }
 
-    pub fn obstacles(&self, now: Time, state: &ControlState, capacity: u32) -> Vec<Obstacle> {
+    pub fn obstacles(&self, now: Time, state: &ControlState, capacity: u32, areas: &Areas) -> Vec<Obstacle> {
         let has_lots = state.cluster_state.as_ref().is_some_and(|it| !it.assignment.by_lot.is_empty());
+        let is_uncounted = !state.members.is_empty() && !areas.knows_where_everyone_is();
         those_that_hold([
             (Obstacle::Full, state.members.len() - state.leaving.len() >= capacity as usize),
+            (Obstacle::NoGround, areas.is_venue_full),
+            (Obstacle::FullArea, areas.is_any_full() && !areas.is_venue_full),
             (Obstacle::OverloadedGate, now < self.overloaded_gate + LATELY),
             (Obstacle::Queue, state.waitlist.waiting().len() > 0),
             (Obstacle::NoGate, now >= self.gate + LATELY),
-            (Obstacle::Waiting, !has_lots || !is_current(state, now)),
+            (Obstacle::Waiting, !has_lots || !is_current(state, now) || is_uncounted),
         ])
     }
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use quayside_cluster::protocol::ids::SessionKey;
 use quayside_cluster::protocol::message::SessionEnd;
 use quayside_cluster::timeouts::SESSIONS_KEPT_TICKS;
-use quayside_wire::{PlayerId, SessionId};
+use quayside_wire::{PlayerId, Schedule, SessionId, Time};
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,9 @@ struct Past {
     /// When each of the `ends` came. An older program did not note that.
     #[serde(default)]
     ended: Vec<Tick>,
+    /// When `last_end` began. A later schedule would date it later than it was.
+    #[serde(default)]
+    last_end_began: Option<Time>,
 }
 
 impl Past {
@@ -72,12 +75,16 @@ impl PastSessions {
         self.players.get(&player).map(|past| past.last_end)
     }
 
-    pub fn end(&mut self, tick: Tick, session: SessionKey, end: SessionEnd) {
+    pub fn time_of_last_end(&self, player: PlayerId, schedule: Schedule) -> Option<Time> {
+        self.players.get(&player).map(|past| past.last_end_began.unwrap_or(schedule.start_of(past.last_end)))
+    }
+
+    pub fn end(&mut self, (tick, began): (Tick, Time), session: SessionKey, end: SessionEnd) {
         let past = self.players.entry(session.player).or_default();
         past.date_ends();
         past.ended.push(tick);
         past.ends.push((session.id, end));
-        past.last_end = tick;
+        (past.last_end, past.last_end_began) = (tick, Some(began));
     }
 
     /// Whether one more of the player's sessions may be turned away in this tick.
@@ -109,7 +116,7 @@ impl PastSessions {
 
     /// For a new generation. The ticks that it leaves out never happened, and age nothing.
     pub fn skip(&mut self, ticks: u64) {
-        for Past { ends: _, last_end, refilled, ended } in self.players.values_mut() {
+        for Past { ends: _, last_end, refilled, ended, last_end_began: _ } in self.players.values_mut() {
             ended.iter_mut().chain([last_end, refilled]).for_each(|tick| *tick = *tick + ticks);
         }
     }

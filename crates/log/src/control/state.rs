@@ -223,6 +223,9 @@ pub struct ControlState {
     /// Players who are in, and whose body must make way for a new one. Each has so many ticks to take it once the old has gone.
     #[serde(default)]
     pub places_held: BTreeMap<PlayerId, u64>,
+    /// Those of them whose last body was a performer's, and whose place may so be beyond the capacity.
+    #[serde(default)]
+    pub places_of_performers: BTreeSet<PlayerId>,
     /// The session that has asked for such a place. Its player is inside, though it has no body yet.
     #[serde(default)]
     pub successors: BTreeMap<PlayerId, SessionId>,
@@ -340,11 +343,15 @@ impl ControlState {
             matches!(departure, Departure::NewRole | Departure::OutOfNumbers | Departure::Demoted);
         if makes_way && !self.leaving.contains(&body) {
             self.places_held.insert(session.player, PLACE_HELD_TICKS);
+            // The leader has weighed a demotion already.
+            if self.role_of(body) == PlayerRole::Performer && !matches!(departure, Departure::Demoted) {
+                self.places_of_performers.insert(session.player);
+            }
         }
         if self.leaving.insert(body)
             && let Some(end) = departure.end(body, epoch)
         {
-            self.past.end(self.sealed, session, end);
+            self.end_session(session, end);
         }
     }
 
@@ -353,14 +360,14 @@ impl ControlState {
         self.places_held.remove(&player);
         let successor = self.successors.remove(&player).map(|id| SessionKey { player, id });
         if let Some(session) = successor.filter(|&it| !self.has_decided(it)) {
-            self.past.end(self.sealed, session, end);
+            self.end_session(session, end);
         }
     }
 
     /// Ends the player's session as a spectator, if they have one.
     pub(super) fn stop_watching(&mut self, player: PlayerId, departure: Departure) {
         if let Some((session, end)) = self.spectators.end(player).zip(departure.end(NO_BODY, Epoch(0))) {
-            self.past.end(self.sealed, session, end);
+            self.end_session(session, end);
         }
     }
 
@@ -371,24 +378,30 @@ impl ControlState {
         self.successors.extend(successors.map(|it| (it.player, it.id)));
         for &(body, id) in &control_entry.takeovers {
             let member = self.members.get_mut(&body).expect("only members are taken over");
-            self.past.end(self.sealed, member.session, SessionEnd::Replaced(body, member.epoch));
+            let Member { session, epoch, .. } = *member;
             // A body runs out of input numbers long before it could run out of epochs.
-            (member.session.id, member.epoch) = (id, Epoch(member.epoch.0.saturating_add(1)));
+            (member.session.id, member.epoch) = (id, Epoch(epoch.0.saturating_add(1)));
+            self.end_session(session, SessionEnd::Replaced(body, epoch));
         }
         for (&player, &departure) in &control_entry.spectators_leaving {
             self.stop_watching(player, departure);
         }
         for &session in &control_entry.spectators {
             if let Some(older) = self.spectators.end(session.player) {
-                self.past.end(self.sealed, older, SessionEnd::Replaced(NO_BODY, Epoch(0)));
+                self.end_session(older, SessionEnd::Replaced(NO_BODY, Epoch(0)));
             }
             self.spectators.begin(self.sealed, session);
         }
         for &(session, why) in &control_entry.turned_away {
             let is_banned = self.bans.has(session.player);
             let end = if is_banned { SessionEnd::Banned(None) } else { SessionEnd::TurnedAway(why) };
-            self.past.end(self.sealed, session, end);
+            self.end_session(session, end);
         }
+    }
+
+    fn end_session(&mut self, session: SessionKey, end: SessionEnd) {
+        let time = self.open_cluster_state().schedule.start_of(self.sealed);
+        self.past.end((self.sealed, time), session, end);
     }
 
     /// When it began, if gates may still have to tell of those who came in it.
@@ -403,10 +416,10 @@ impl ControlState {
         next.into_iter().chain(self.recent_outage()).fold(asked, Time::min) - JOIN_BELIEVED_FOR
     }
 
-    /// Whether a session of the player's may have ended after `time`. A new schedule makes old ticks seem later than they were.
+    /// Whether a session of the player's may have ended after `time`.
     pub fn may_have_left_since(&self, player: PlayerId, time: Time) -> bool {
-        let ended = self.past.last_end(player).zip(self.cluster_state.as_ref());
-        ended.is_some_and(|(tick, it)| it.schedule.start_of(tick) >= time)
+        let schedule = self.cluster_state.as_ref().map(|it| it.schedule);
+        schedule.and_then(|it| self.past.time_of_last_end(player, it)).is_some_and(|ended| ended >= time)
     }
 
     fn seal(&mut self, tick_events: &TickEvents, sessions: &[SessionKey]) {
@@ -462,6 +475,7 @@ impl ControlState {
             None => ticks.checked_sub(1).map(|left| *ticks = left).is_some(),
         });
         self.successors.retain(|player, _| self.places_held.contains_key(player));
+        self.places_of_performers.retain(|player| self.places_held.contains_key(player));
         self.staff.note_seal();
         self.past.forget_old(tick_events.tick);
         if let Some(cluster_state) = &self.cluster_state {

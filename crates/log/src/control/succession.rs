@@ -199,6 +199,7 @@ impl ControlState {
             past: _,
             spectators: _,
             places_held: _,
+            places_of_performers: _,
             successors: _,
             restored_through: _,
             // These follow from the rest, or from the bodies.
@@ -284,6 +285,7 @@ impl ControlState {
             spectators,
             mut waitlist,
             places_held,
+            places_of_performers,
             successors,
             restored_through,
             staff,
@@ -362,6 +364,7 @@ impl ControlState {
             spectators,
             waitlist,
             places_held,
+            places_of_performers,
             successors,
             restored_through,
             pending: PendingChanges::default(),

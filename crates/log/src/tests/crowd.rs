@@ -120,6 +120,7 @@ fn joiners_wait_while_their_pen_has_no_free_ground_and_come_in_when_a_headcount_
     let blocks = vec![wall([0.0, 4.0, 5.0, 5.0]), wall([4.0, 0.0, 5.0, 4.0])];
     rig.operate(Action::Venue(Venue { blocks, ..Venue::plaza() }));
     (rig.witness.chatter, rig.witness.area) = (0.0, Area::Rect(Bounds::from_metres([0.0, 0.0, 4.0, 4.0])));
+    rig.witness.surveying = false;
     rig.witness.players.extend((0..150).map(|player| (PlayerId(player), Player::Joining)));
     let waiting = |rig: &Rig| rig.witness.players.values().filter(|&&it| it == Player::Joining).count();
     rig.run_for(seconds(1));

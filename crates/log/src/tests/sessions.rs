@@ -794,7 +794,8 @@ fn closed_doors_keep_out_a_new_spectator_and_let_one_who_was_in_resume() {
     rig.run_for(ms(300));
     rig.kill(rig.leader(Group::Control).unwrap());
     rig.run_for(seconds(1));
-    assert_eq!(rig.watch(spectator(2)), Some(SessionEnd::TurnedAway(Turnaway::Closed)));
+    let newcomer = SessionKey { player: PlayerId(71), ..spectator(2) };
+    assert_eq!(rig.watch(newcomer), Some(SessionEnd::TurnedAway(Turnaway::Closed)));
     assert_eq!([1, 3].map(|id| rig.resume(spectator(id))), [Ok(()), Err(SessionEnd::Unknown)]);
     assert_eq!(rig.witness.history.joined.len(), 1);
 }
@@ -1004,4 +1005,66 @@ fn one_whom_only_the_operators_rate_keeps_out_is_not_told_of_an_overload() {
     let outside = Vec::from_iter(rig.witness.players.values().filter(|it| !matches!(it, Player::In(_))));
     let is_full = |it: &&Player| **it == Player::TurnedAway(Turnaway::Full);
     assert!(outside.len() >= 4 && outside.iter().all(is_full), "{outside:?}");
+}
+
+#[test]
+fn a_spectator_who_reloads_gets_back_past_closed_doors() {
+    let (mut rig, _) = quiet_venue(9);
+    assert_eq!(rig.watch(spectator(1)), None);
+    rig.operate(Action::Doors { closed: true });
+    assert_eq!(rig.watch(spectator(2)), None);
+    assert_eq!(rig.resume(spectator(2)), Ok(()));
+}
+
+#[test]
+fn one_who_is_inside_and_willing_to_wait_for_a_new_pass_waits_through_an_overload() {
+    let (mut rig, fan) = quiet_venue(9);
+    rig.witness.sessions.remove(&PLAYER);
+    rig.witness.players.insert(PLAYER, Player::Away(fan.body));
+    let profile = Profile { passes: quayside_world::Passes::from_bits(1), ..Profile::default() };
+    let ticket = issuer().issue(&Ticket { profile, ..Ticket::new(PLAYER, Area::Anywhere, Time::NEVER) });
+    let (session, came) = (SessionKey { player: PLAYER, id: SessionId(u64::MAX) }, rig.now);
+    let wait =
+        WaitRequest { came, stub: None, priority: 0, is_ready: true, has_gone: false, gives_up: false };
+    for (is_overloaded, bodies) in [(true, 1), (false, 2)] {
+        rig.decree(Address::Director(DirectorId(0)), Proposal::Overloaded(is_overloaded));
+        for _ in 0..50 {
+            let (ticket, asked) = (ticket.as_str().into(), rig.now);
+            let joins = vec![JoinRequest { session, ticket, asked, beside: None, wait: Some(wait) }];
+            rig.witness.session_request(SessionRequest { joins, ..SessionRequest::default() });
+            rig.run_for(ms(100));
+        }
+        assert_eq!((rig.witness.ends.get(&session), rig.witness.history.joined.len()), (None, bodies));
+    }
+}
+
+#[test]
+fn a_performer_beyond_the_capacity_keeps_no_place_as_a_fan_by_way_of_another_performers_body() {
+    let (mut rig, _) = quiet_venue(1);
+    let player = PlayerId(70);
+    let [on_stage, restyled, as_fan] = [1, 2, 3].map(|id| SessionKey { player, id: SessionId(id) });
+    let performers = |name: &str| {
+        let profile = Profile { role: PlayerRole::Performer, name: name.into(), ..Profile::default() };
+        issuer().issue(&Ticket { profile, restyle: true, ..Ticket::new(player, Area::Anywhere, Time::NEVER) })
+    };
+    assert_eq!(rig.join_again(on_stage, &performers("old"), rig.now), None);
+    let request = |session, ticket: String, asked, wait| {
+        let joins = vec![JoinRequest { session, ticket: ticket.into(), asked, beside: None, wait }];
+        SessionRequest { joins, ..SessionRequest::default() }
+    };
+    rig.witness.session_request(request(restyled, performers("new"), rig.now, None));
+    rig.run_until("the old body is leaving", |rig| rig.witness.ends.contains_key(&on_stage));
+    let gives_up = WaitRequest {
+        came: rig.now,
+        stub: None,
+        priority: 0,
+        is_ready: false,
+        has_gone: false,
+        gives_up: true,
+    };
+    rig.witness.session_request(request(restyled, performers("new"), rig.now, Some(gives_up)));
+    rig.run_for(seconds(1));
+    assert_eq!((rig.witness.history.joined.len(), rig.witness.history.left.len()), (2, 1));
+    let end = rig.join_again(as_fan, &ticket(&issuer(), player), rig.now);
+    assert_eq!(end, Some(SessionEnd::TurnedAway(Turnaway::Full)));
 }

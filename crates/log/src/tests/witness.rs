@@ -18,7 +18,7 @@ use quayside_cluster::protocol::message::{
 use quayside_cluster::protocol::tick_events::Handoff;
 use quayside_cluster::{Address, Layout, Message};
 use quayside_wire::{Answer, Area, PlayerId, SessionId, Ticket, TicketIssuer, Time, Turnaway};
-use quayside_world::{BodyId, Digest, Input, InputNumber, Intent, Tick};
+use quayside_world::{BodyId, Digest, Headcount, Input, InputNumber, Intent, Tick};
 
 use super::history::History;
 use super::lane::Lane;
@@ -63,6 +63,8 @@ pub struct Witness {
     pub chatter: f64,
     pub churn: f64,
     pub archiving: bool,
+    /// Its plans say where the crowd is. Nobody moves from where they land.
+    pub surveying: bool,
     /// No later checkpoint is kept, as no later tick is final.
     pub last_final: Tick,
     pub gate_is_up: bool,
@@ -105,6 +107,7 @@ impl Witness {
             chatter: 0.05,
             churn: 0.0,
             archiving: true,
+            surveying: true,
             last_final: Tick(u64::MAX),
             gate_is_up: true,
             is_away: false,
@@ -297,7 +300,10 @@ impl Witness {
         let assignment = Assignment { id: AssignmentId(1), by_lot: vec![assigned; LOTS.into()] };
         let (giver, taker) = (LotId(self.rng.u16(..LOTS)), LotId(self.rng.u16(..=LOTS)));
         let bodies = self.history.joined.keys().copied().filter(|_| self.rng.bool()).collect();
+        let (joins, left) = (self.history.tick_events.iter().flat_map(|it| &it.joins), &self.history.left);
+        let places = joins.filter(|join| !left.contains_key(&join.body)).map(|join| join.place);
         let plan = Plan {
+            headcount: self.surveying.then(|| Headcount::of(self.history.ordered().next(), places)),
             assignment: Some(assignment),
             handoffs: vec![Handoff { giver, taker, bodies }],
             ..Plan::default()

@@ -457,7 +457,7 @@ components:
       required: [open, obstacles, words]
       properties:
         open: { type: boolean, description: There is no obstacle }
-        obstacles: { type: array, items: { enum: [closed, full, overloaded, overloaded_gate, no_gate, queue, waiting] } }
+        obstacles: { type: array, items: { enum: [closed, full, overloaded, overloaded_gate, no_gate, queue, waiting, no_ground, full_area] } }
         words: { type: string, description: The same as a sentence }
     PlayerNumber: { type: string, pattern: "^[0-9]{1,20}$", description: What other players know a player by }
     PlayerId: { type: string, minLength: 1, maxLength: 255, description: "The `sub` of the player's ticket, of at most 255 bytes. It is not markup" }

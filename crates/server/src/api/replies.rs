@@ -42,7 +42,9 @@ impl From<Vec<Obstacle>> for Doors {
             [] => "The doors are open.".into(),
             [Obstacle::Closed] => "The doors are closed.".into(),
             [Obstacle::Queue] => "The doors are open. Those in the queue get in first.".into(),
-            [Obstacle::OverloadedGate] => format!("Some newcomers do not get in: {reasons}."),
+            _ if obstacles.iter().all(|it| matches!(it, Obstacle::OverloadedGate | Obstacle::FullArea)) => {
+                format!("Some newcomers do not get in: {reasons}.")
+            }
             _ => format!("Newcomers do not get in: {reasons}."),
         };
         Doors { open: obstacles.is_empty(), obstacles, words }

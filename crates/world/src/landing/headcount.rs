@@ -81,7 +81,7 @@ impl Headcount {
 pub(super) struct Occupancy {
     /// Without any, all who are in a cell share its ground, however steep that is.
     pub has_ceilings: bool,
-    counted: Tick,
+    pub counted: Tick,
     tallies: Tallies,
     landed: VecDeque<(Tick, Place, i32)>,
 }

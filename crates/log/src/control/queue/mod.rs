@@ -3,6 +3,9 @@
 //! The log holds the order, by player. The leader tells each who waits when to ask again: the further back, the later, and
 //! most hang up meanwhile. Only the first few are *called* to the door, where they find their partner and are *ready* to join.
 //! Nobody is let in past one who has waited, unless that one is overdue.
+//!
+//! One whose area has no free ground steps aside into that area's *line*. They keep their turn, and hold up nobody but those
+//! who want the same area.
 
 mod order;
 #[cfg(test)]
@@ -20,8 +23,8 @@ use quayside_cluster::timeouts::JOIN_BELIEVED_FOR;
 use quayside_wire::{HANG_UP_FROM, PlayerId, Standing, Time};
 use serde::{Deserialize, Serialize};
 
-pub use self::waitlist::{QueueEntry, Waitlist};
-use self::waitlist::{Turn, Whereabouts};
+pub use self::waitlist::{LineId, QueueEntry, Waitlist};
+use self::waitlist::{LinedUp, Turn, Whereabouts};
 use super::joins::Joiner;
 use super::session_manager::MOST_JOINS_IN_A_TICK;
 
@@ -41,6 +44,10 @@ const ROOM_KNOWN_AFTER: Duration = Duration::from_millis(200);
 const PACE_OVER: Duration = Duration::from_secs(60);
 /// Two seconds of the doors' time, which is how long a far player takes to get ready.
 const MOST_CALLED: usize = 60 * MOST_JOINS_IN_A_TICK;
+/// So many stand ready for any room that is freed, in the queue and in each line.
+const STANDING_READY: usize = 8;
+/// The head of each line is tried in every tick, and searches for ground are kept for twice as many areas.
+const MOST_LINES: usize = 32;
 /// In each tick, of those who are called, and of all. A lap of 500,000 then takes half a minute.
 const LOOKED_AT: usize = 512;
 
@@ -79,6 +86,8 @@ pub enum Verdict {
     /// They have a place, and the gate will ask again when they are called.
     Enrolled,
     TooLong,
+    /// They will not wait, and others wait for ground in their area.
+    AreaFull,
 }
 
 /// Whether one who says hello could come in.
@@ -121,6 +130,10 @@ pub struct Queue {
     contacts: BTreeMap<PlayerId, Contact>,
     /// The first who has waited, and is not let in with this tick.
     barrier: Option<Turn>,
+    /// The same in each line.
+    line_barriers: BTreeMap<LineId, Turn>,
+    /// How many have come in from each line since its area was last found full.
+    flows: BTreeMap<LineId, usize>,
     /// Of those who have kept others from free room: when that will be forgotten. See [`Queue::charge_for_delay`].
     delays: BTreeMap<PlayerId, Time>,
     next_called: usize,
@@ -144,11 +157,12 @@ impl Queue {
         if self.now < self.awake_since + ROOM_KNOWN_AFTER {
             return Some(has_partner);
         }
-        let (ahead, known) = (list.ahead_of(entry.turn(player)), self.contacts.get(&player).copied());
+        let (turn, known) = (entry.turn(player), self.contacts.get(&player).copied());
+        let ahead = list.ahead_of(turn) + entry.line().map_or(0, |line| list.ahead_in(line, turn));
         let ready_by = known.and_then(|it| it.ready_by);
         // Room comes and goes, and each call costs a handshake.
-        let stays = (ready_by.is_some() || has_partner) && ahead < 2 * self.called(list);
-        let is_called = ahead < self.called(list) || stays;
+        let is_called =
+            self.is_near(entry, turn, if ready_by.is_some() || has_partner { 2 } else { 1 }, list);
         let again = if is_called { Duration::ZERO } else { self.rest_of(ahead) };
         let whereabouts = match entry.whereabouts {
             // Or one player could hold everyone up again and again.
@@ -203,7 +217,7 @@ impl Queue {
         self.credit = list.rate.map_or(f64::INFINITY, |rate| with_more(rate.into()));
         if passed > GRACE / 4 {
             self.awake_since = now;
-        } else if list.waiting().len() == 0 {
+        } else if list.waiting().len() == 0 && list.lines().is_empty() {
             self.pace = (0.0, 0.0);
         } else if self.per_s().is_some() || room.free > 0 {
             let fade = (-passed.div_duration_f64(PACE_OVER)).exp();
@@ -222,6 +236,23 @@ impl Queue {
             self.barrier.filter(|&it| list.ahead_of(it) < admissible && !is_ready(it.2))
         {
             self.charge_for_delay(player, passed, list);
+        }
+        self.flows.retain(|line, _| list.lines().contains_key(line));
+        self.line_barriers.clear();
+        for (&id, line) in list.lines() {
+            self.flows.entry(id).or_default();
+            let is_due = |turn| list.ahead_of(turn) < admissible;
+            let enters = |&turn: &Turn| is_due(turn) && is_ready(turn.2);
+            let (before, most) = (invited.len(), self.called_in(id).min(MOST_JOINS_IN_A_TICK));
+            invited.extend(line.iter().take(most).take_while(enters).map(|(.., player)| player));
+            let Some(barrier @ (.., player)) = line.iter().nth(invited.len() - before) else { continue };
+            self.line_barriers.insert(id, barrier);
+            if invited.len() == before && is_due(barrier) {
+                self.charge_for_delay(player, passed, list);
+            }
+        }
+        if !list.lines().is_empty() {
+            invited.sort_by_cached_key(|&player| list.get(player).map(|it| it.turn(player)));
         }
         invited
     }
@@ -244,27 +275,37 @@ impl Queue {
         }
     }
 
-    /// Gives them a place, if they are willing to wait and have none.
-    pub fn consider(&mut self, joiner: &Joiner, list: &Waitlist) -> Verdict {
+    /// Gives them a place, if they are willing to wait and have none. `line` is that of their ticket's area.
+    pub fn consider(&mut self, joiner: &Joiner, line: LineId, list: &Waitlist) -> Verdict {
         let player = joiner.session.player;
         let entry = list.get(player).filter(|_| joiner.waits);
         let came = joiner.came + self.lead.unwrap_or_default();
         let turn = entry.map_or((Reverse(joiner.priority), came, player), |it| it.turn(player));
+        let ahead_in_line = list.ahead_in(line, turn);
+        let lined_up = match entry {
+            Some(entry) if entry.lined_up.is_some() && !entry.was_lined_up_without(&joiner.ticket) => {
+                entry.lined_up
+            }
+            _ => (ahead_in_line > 0 || entry.and_then(|it| it.line()) == Some(line))
+                .then(|| LinedUp::new(line, &joiner.ticket)),
+        };
         if joiner.waits && entry.is_none() {
             // Those who are missed, or were overtaken, keep their turns. There is as much room again for them.
             let (longest, free) = (self.limits.longest as usize, self.room.free);
             let is_beyond = |others: usize, most: usize| others + self.enrolled.len() >= most + free;
-            if is_beyond(list.ahead_of(turn), longest) || is_beyond(list.entry_count(), 2 * longest) {
+            if is_beyond(list.ahead_of(turn) + ahead_in_line, longest)
+                || is_beyond(list.entry_count(), 2 * longest)
+            {
                 return Verdict::TooLong;
             }
             let (has_waited, whereabouts) =
-                (list.ahead_of(turn) >= self.admissible(), Whereabouts::Connected);
-            let entry = QueueEntry { priority: joiner.priority, came, has_waited, whereabouts };
+                (list.ahead_of(turn) >= self.admissible() || lined_up.is_some(), Whereabouts::Connected);
+            let entry = QueueEntry { priority: joiner.priority, came, has_waited, whereabouts, lined_up };
             self.changes.insert(player, Some(entry));
             self.enrolled.extend(joiner.gates.iter().map(|&gate| ((joiner.session, gate), joiner.asked)));
             // The ticket of one who is about to be called need not be checked again.
-            let ahead = list.ahead_of(turn);
-            return if ahead < self.called(list) { Verdict::Behind(ahead) } else { Verdict::Enrolled };
+            let is_near = self.is_near(entry, turn, 1, list);
+            return if is_near { Verdict::Behind(list.ahead_of(turn)) } else { Verdict::Enrolled };
         }
         if let Some(entry) = entry.filter(|it| it.priority != joiner.priority && !joiner.connected_otherwise)
         {
@@ -279,7 +320,14 @@ impl Queue {
             return Verdict::Behind(list.ahead_of(turn));
         }
         let ahead = list.ahead_of(turn);
-        let is_their_turn = self.barrier.is_none_or(|barrier| turn < barrier)
+        if let Some(entry) = entry.filter(|it| it.lined_up != lined_up) {
+            self.changes.insert(player, Some(QueueEntry { lined_up, has_waited: true, ..entry }));
+            return Verdict::Behind(ahead);
+        } else if !joiner.waits && lined_up.is_some() {
+            return Verdict::AreaFull;
+        }
+        let line_barrier = lined_up.and_then(|it| self.line_barriers.get(&it.line).copied());
+        let is_their_turn = self.barrier.into_iter().chain(line_barrier).all(|barrier| turn < barrier)
             && self.credit >= 1.0
             && (ahead < self.admissible() || entry.is_some_and(|it| it.has_waited && ahead < self.room.free));
         match joiner.waits {
@@ -287,6 +335,20 @@ impl Queue {
             // With nobody before them, it is not for the queue to keep them out.
             false if is_their_turn || (ahead == 0 && self.credit >= 1.0) => Verdict::MayEnter,
             _ => Verdict::Behind(ahead),
+        }
+    }
+
+    /// It was their turn, and the area whose `line` this is has no free ground.
+    pub fn line_up(&mut self, joiner: &Joiner, line: LineId, list: &Waitlist) {
+        let player = joiner.session.player;
+        let Some(entry) = list.get(player).filter(|_| joiner.waits) else { return };
+        // The lines that begin in this tick are among the flows already.
+        let has_room = self.flows.contains_key(&line) || self.flows.len() < MOST_LINES;
+        let line = entry.line().unwrap_or(if has_room { line } else { LineId::SHARED });
+        self.flows.insert(line, 0);
+        if entry.lined_up.is_none() {
+            let lined_up = Some(LinedUp::new(line, &joiner.ticket));
+            self.changes.insert(player, Some(QueueEntry { lined_up, has_waited: true, ..entry }));
         }
     }
 
@@ -304,6 +366,9 @@ impl Queue {
     pub fn note_entered(&mut self, player: PlayerId, list: &Waitlist) {
         self.credit -= 1.0;
         self.pace.0 += f64::from(list.get(player).is_some_and(|it| it.has_waited));
+        if let Some(line) = list.get(player).and_then(|it| it.line()) {
+            *self.flows.entry(line).or_default() += 1;
+        }
         self.contacts.remove(&player);
     }
 
@@ -327,12 +392,16 @@ impl Queue {
 
     pub fn figures(&self, list: &Waitlist) -> QueueFigures {
         let now = self.now + self.lead.unwrap_or_default();
+        let all = || list.lines().values().chain([list.waiting()]);
         QueueFigures {
-            waiting: list.waiting().len() as u32,
+            waiting: all().map(|it| it.len() as u32).sum(),
             longest: self.limits.longest,
             rate: list.rate,
             admitted_per_s: self.per_s().unwrap_or(0.0) as f32,
-            first_has_waited: list.waiting().iter().next().map(|(_, came, _)| now.since(came)),
+            first_has_waited: all()
+                .filter_map(|it| it.iter().next())
+                .min()
+                .map(|(_, came, _)| now.since(came)),
         }
     }
 
@@ -348,7 +417,19 @@ impl Queue {
     /// Those for whom there is room, and a few who stand ready for any that is freed. Each costs about half of what a player does.
     fn called(&self, list: &Waitlist) -> usize {
         let soon = list.rate.map_or(usize::MAX, |rate| rate as usize * GRACE.as_secs() as usize);
-        self.room.free.min(soon).min(MOST_CALLED) + 8 + self.room.inside / 32
+        self.room.free.min(soon).min(MOST_CALLED) + STANDING_READY + self.room.inside / 32
+    }
+
+    /// Nothing tells how much ground has been freed, so more are called as long as those before them find some.
+    fn called_in(&self, line: LineId) -> usize {
+        STANDING_READY + 2 * self.flows.get(&line).unwrap_or(&0)
+    }
+
+    /// Whether they are among so many `times` as many as are called.
+    fn is_near(&self, entry: QueueEntry, turn: Turn, times: usize, list: &Waitlist) -> bool {
+        let ahead_in_line = entry.line().map_or(0, |line| list.ahead_in(line, turn));
+        list.ahead_of(turn) + ahead_in_line < times * self.called(list)
+            && entry.line().is_none_or(|line| ahead_in_line < times * self.called_in(line))
     }
 
     /// None if nobody has been let in for minutes. The first few say little, so they count as spread over some seconds.

@@ -26,6 +26,7 @@ impl Line {
                 came: Time(nth),
                 has_waited: true,
                 whereabouts: Whereabouts::Connected,
+                lined_up: None,
             };
             list.set(PlayerId(nth), Some(entry));
         }
@@ -182,7 +183,7 @@ fn newcomers_come_after_all_who_wait_though_the_venues_clock_has_gone_back() {
     for nth in (0..4).rev() {
         line.run(1.0);
         let session = SessionKey { player: PlayerId(nth), id: SessionId(1) };
-        line.queue.consider(&Joiner::willing_to_wait(session, line.now), &line.list);
+        line.queue.consider(&Joiner::willing_to_wait(session, line.now), LineId::default(), &line.list);
         line.told.insert(nth, (line.now, None));
         line.run(1.0);
         if nth != 1 {
@@ -211,7 +212,7 @@ fn only_one_whose_place_would_be_beyond_the_longest_is_turned_away() {
         let session = SessionKey { player: PlayerId(100 + u64::from(priority)), id: SessionId(1) };
         let mut joiner = Joiner::willing_to_wait(session, line.now);
         (joiner.priority, line.queue.limits.longest) = (priority, 5);
-        line.queue.consider(&joiner, &line.list) == Verdict::TooLong
+        line.queue.consider(&joiner, LineId::default(), &line.list) == Verdict::TooLong
     };
     let mut line = Line::of(5);
     assert_eq!([0, 255].map(|priority| is_turned_away(&mut line, priority)), [true, false]);

@@ -2,8 +2,11 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 
 use quayside_wire::{PlayerId, Time};
+use quayside_world::{Access, Plot};
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use super::order::Order;
@@ -20,6 +23,35 @@ pub struct QueueEntry {
     /// Otherwise there has been room for them since they came, which is kept while they find their partner.
     pub has_waited: bool,
     pub whereabouts: Whereabouts,
+    /// If their area has no free ground. They are then before nobody but those in the same line.
+    #[serde(default)]
+    pub lined_up: Option<LinedUp>,
+}
+
+/// Names the line of those who wait for ground in one area.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LineId(u64);
+
+impl LineId {
+    /// For all areas that are full when there are as many lines as there may be.
+    pub const SHARED: LineId = LineId(0);
+
+    pub fn of(area: Plot, access: Access) -> LineId {
+        LineId(FxBuildHasher.hash_one((area, access)))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LinedUp {
+    pub line: LineId,
+    /// A hash of the ticket that named the area, so that only another has to be read.
+    ticket: u64,
+}
+
+impl LinedUp {
+    pub fn new(line: LineId, ticket: &str) -> LinedUp {
+        LinedUp { line, ticket: FxBuildHasher.hash_one(ticket) }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,6 +67,15 @@ impl QueueEntry {
     pub fn turn(&self, player: PlayerId) -> Turn {
         (Reverse(self.priority), self.came, player)
     }
+
+    pub fn line(&self) -> Option<LineId> {
+        self.lined_up.map(|it| it.line)
+    }
+
+    /// Whether they are in a line by another ticket than this.
+    pub fn was_lined_up_without(&self, ticket: &str) -> bool {
+        self.lined_up.is_some_and(|it| it != LinedUp::new(it.line, ticket))
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -42,11 +83,13 @@ pub struct Waitlist {
     entries: BTreeMap<PlayerId, QueueEntry>,
     /// The most newcomers in a second, if the operator has said.
     pub rate: Option<u32>,
-    /// Those who are not missed: the ones who have waited, and the others.
+    /// Those who are not missed: the ones who have waited, the others, and the lines of full areas, of which none is empty.
     #[serde(skip)]
     waiting: Order<Turn>,
     #[serde(skip)]
     arriving: Order<Turn>,
+    #[serde(skip)]
+    lines: BTreeMap<LineId, Order<Turn>>,
 }
 
 impl Waitlist {
@@ -66,6 +109,7 @@ impl Waitlist {
         };
         if let Some(old) = old {
             self.order_of(old).into_iter().for_each(|order| order.remove(old.turn(player)));
+            self.lines.retain(|_, line| line.len() > 0);
         }
         if let Some(new) = entry {
             self.order_of(new).into_iter().for_each(|order| order.insert(new.turn(player)));
@@ -95,6 +139,15 @@ impl Waitlist {
         &self.waiting
     }
 
+    pub fn lines(&self) -> &BTreeMap<LineId, Order<Turn>> {
+        &self.lines
+    }
+
+    pub fn ahead_in(&self, line: LineId, turn: Turn) -> usize {
+        self.lines.get(&line).map_or(0, |line| line.count_before(turn))
+    }
+
+    /// Of those who are in no line.
     pub fn ahead_of(&self, turn: Turn) -> usize {
         self.waiting.count_before(turn) + self.arriving.count_before(turn)
     }
@@ -102,6 +155,7 @@ impl Waitlist {
     fn order_of(&mut self, entry: QueueEntry) -> Option<&mut Order<Turn>> {
         match entry.whereabouts {
             Whereabouts::MissedAt(_) => None,
+            _ if entry.lined_up.is_some() => Some(self.lines.entry(entry.line()?).or_default()),
             _ if entry.has_waited => Some(&mut self.waiting),
             _ => Some(&mut self.arriving),
         }

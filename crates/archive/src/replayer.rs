@@ -41,7 +41,7 @@ impl Replayer {
 
     /// To step ticks that earlier rules made.
     pub fn under(self, rules: Rules) -> Replayer {
-        Replayer { world: self.world.under(rules), ..self }
+        Replayer { world: self.world.under(rules), show: self.show.under(rules), ..self }
     }
 
     /// To keep up with a crowd that is too large for one thread.

@@ -57,9 +57,11 @@ impl ShowTally {
         }
         let stage =
             self.state.as_ref().map(|show| show.latest()).filter(|it| it.module != Default::default());
+        let cues_held = self.state.as_ref().map_or(0, |show| show.cues_held(tick) as u32);
         let health = stage.map(|it| ShowHealth {
             module: it.module.to_string(),
             is_halted: it.is_halted,
+            cues_held,
             usage: self.usage,
         });
         (self.told.replace(health.clone()).as_ref() != Some(&health)).then_some(health)

@@ -207,8 +207,10 @@ impl Genesis {
         };
         let Residents { players, last_body, .. } = &self.residents;
         let (tick, staying) = (self.full_checkpoint.checkpoint.tick, players.keys().copied());
-        let (summary, batches) =
+        let (mut summary, batches) =
             self.legacy.answered.opening(ahead, (layout, shard), tick, staying, *last_body);
+        let bodies = self.full_checkpoint.lots.iter().flat_map(|(_, bodies)| bodies.iter());
+        summary.watch(bodies.filter(|it| it.intent().is_active() && layout.shard_of(it.id) == shard));
         opening_write(
             encode(&summary),
             ahead.entries_ahead(layout, shard),

@@ -112,9 +112,13 @@ fn account_of(run: &DryRun) -> Vec<String> {
 }
 
 /// For `status`.
-pub fn describe(ShowHealth { module, is_halted, usage }: &ShowHealth) -> String {
+pub fn describe(ShowHealth { module, is_halted, cues_held, usage }: &ShowHealth) -> String {
     let Usage { calls, traps, events, .. } = usage;
     let state =
         if *is_halted { "are HALTED, as they trapped too often or used too much fuel" } else { "run" };
-    format!("The show's rules {module} {state}: {calls} calls, {traps} traps, {events} events")
+    let held = match cues_held {
+        0 => String::new(),
+        count => format!(". {count} cues that they could not take wait for the next module"),
+    };
+    format!("The show's rules {module} {state}: {calls} calls, {traps} traps, {events} events{held}")
 }

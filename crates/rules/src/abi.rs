@@ -43,7 +43,7 @@ pub struct Me {
     pub intent: u32,
     pub squeeze: u32,
     pub word: u32,
-    /// What its ticket says, until a call has come to its end.
+    /// One of its player's, or 0. It is offered again unless this call comes to its end.
     pub reward: u32,
     /// 1 in one tick of each second. In any other, `event` is ignored.
     pub may_emit: u32,

@@ -145,7 +145,7 @@ impl Pass<'_> {
             return Ok(None);
         };
         let (me, may_emit) = (guest.me(), self.may_emit(body));
-        let is_rewarded = self.reward_in_transit(body).is_some();
+        let is_rewarded = self.offer_to(body).is_some();
         let Acted { takings, events, .. } = &mut self.acted;
         takings.rewarded.extend(is_rewarded.then_some(body.id));
         takings.usage.fuel += u64::from(fuel);
@@ -172,7 +172,7 @@ impl Pass<'_> {
     }
 
     #[inline]
-    fn reward_in_transit(&self, body: &Body) -> Option<u32> {
+    fn offer_to(&self, body: &Body) -> Option<u32> {
         self.deliveries?.reward_of(body.id)
     }
 
@@ -189,7 +189,7 @@ impl Pass<'_> {
         (me.velocity, me.height) = (body.stride().map(i32::from), body.height());
         (me.pose, me.squeeze) = (body.pose().into(), body.squeeze() as u32);
         (me.intent, me.word) = (u32::from_le_bytes(bytemuck::cast(body.intent())), word.into());
-        me.reward = self.reward_in_transit(body).unwrap_or(body.reward());
+        me.reward = self.offer_to(body).unwrap_or(body.reward());
         me.may_emit = self.may_emit(body).into();
         (me.memo, me.badge, me.passes) = (own, badge.into(), passes.into());
     }

@@ -23,8 +23,9 @@ mod whole;
 pub use bodies::{Acted, Ruling, ShowEvent};
 pub use fitness::Fitness;
 pub use guest::{HostFault, prepare};
+pub use quayside_cluster::protocol::show::LEAD_TICKS;
 pub use seal::Unfit;
-pub use show::{Followed, LEAD_TICKS, follow};
+pub use show::{Followed, follow};
 pub use trial::{NotAdmitted, Trap, admit, explain, try_cue};
 pub use whole::WholeShow;
 

@@ -3,10 +3,10 @@
 use std::iter::repeat_n;
 
 use quayside_cluster::protocol::finality::HORIZON;
-use quayside_cluster::protocol::show::{RULES_TOPICS, Show, ShowState, Stage, Takings, Usage};
+use quayside_cluster::protocol::show::{LEAD_TICKS, RULES_TOPICS, Show, ShowState, Stage, Takings, Usage};
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::{Cue, CueNumber};
-use quayside_world::{StateSum, TICKS_PER_SECOND};
+use quayside_world::{Rules, StateSum};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::abi::{SHOW_FUEL, Turn};
@@ -14,8 +14,6 @@ use crate::bodies::{Ruling, is_too_costly};
 use crate::guest::{Guest, HostFault, Outcome, prepare, with_guest};
 use crate::transit;
 
-/// A module takes over this long after the tick that logs it. Every part has compiled it by then.
-pub const LEAD_TICKS: u64 = 2 * TICKS_PER_SECOND;
 /// As many as the log lets be open, and as many again that have come due. Beyond that the oldest wait no longer for a
 /// tick of their own, nor for anybody to come in.
 const MOST_CUES: usize = 128;
@@ -27,6 +25,7 @@ pub struct Followed {
     pub sum: StateSum,
     /// Of `body` and `show` together.
     pub usage: Usage,
+    /// Those that a call of `show` has taken.
     pub(crate) cues: Vec<CueNumber>,
     pub(crate) trapped: Option<ShowCall>,
 }
@@ -51,9 +50,25 @@ impl ShowCall {
 /// While the venue is empty the rules are called only for cues that have no room to wait, and leave its digests alone. So its
 /// ticks stay idle, and need no files.
 ///
+/// A cue stays in the state until a call of `show` that was given it has come to its end.
+///
 /// A failure leaves `show` as it was.
 pub fn follow(show: &mut Show, tick_events: &TickEvents, takings: &Takings) -> Result<Followed, HostFault> {
-    if show.is_none() && tick_events.modules.is_empty() {
+    follow_under(Rules::LATEST, show, tick_events, takings)
+}
+
+/// Before the eighth rules a cue was dropped if it fell due while no module ran, if `show` trapped on it, or at an unload.
+pub(crate) fn follow_under(
+    rules: Rules,
+    show: &mut Show,
+    tick_events: &TickEvents,
+    takings: &Takings,
+) -> Result<Followed, HostFault> {
+    let holds_cues = rules >= Rules::Eighth;
+    if show.is_none()
+        && tick_events.modules.is_empty()
+        && !(holds_cues && cues_in(tick_events).next().is_some())
+    {
         return Ok(Followed::default());
     }
     let opening = || ShowState { stages: vec![Stage::default(); HORIZON as usize], ..ShowState::default() };
@@ -67,11 +82,13 @@ pub fn follow(show: &mut Show, tick_events: &TickEvents, takings: &Takings) -> R
     if let Some((_, module)) = state.coming.extract_if(.., |(due, _)| *due <= tick).next() {
         let board = if module == Default::default() { Default::default() } else { stage.board };
         stage = Stage { module, since: tick, has_begun: false, is_halted: false, board };
+        state.cues.splice(..0, std::mem::take(&mut state.set_aside));
+        state.cues.sort_by_key(|cue| cue.says.tick);
     }
     let bodies: u32 = tick_events.member_hashes.iter().map(|members| members.count).sum();
     let mut followed = Followed { usage: takings.usage, ..Followed::default() };
     if stage.module == Default::default() || stage.is_halted {
-        state.cues.retain(|cue| cue.says.tick > tick || !state.coming.is_empty());
+        state.cues.retain(|cue| holds_cues || cue.says.tick > tick || !state.coming.is_empty());
     } else {
         // A module is told that a call is its first until the sums are its own, so that it can drop those of the one before.
         let has_old_sums =
@@ -90,9 +107,16 @@ pub fn follow(show: &mut Show, tick_events: &TickEvents, takings: &Takings) -> R
                 ..bytemuck::Zeroable::zeroed()
             };
             let cue = (nth < due).then(|| state.cues.remove(0));
-            followed.cues.extend(cue.as_ref().map(|cue| cue.number));
-            let call = ShowCall { ruling: Ruling::of(&state, &stage), turn, sums, cue };
-            call_show(call, &mut stage, &mut followed)?;
+            let mut call = ShowCall { ruling: Ruling::of(&state, &stage), turn, sums, cue };
+            if call_show(&call, &mut stage, &mut followed)? {
+                followed.cues.extend(call.cue.map(|cue| cue.number));
+            } else if let Some(cue) = call.cue.take().filter(|_| holds_cues) {
+                state.set_aside.push(cue);
+                // The tick's sums must not be lost for it.
+                if nth == crowded_out {
+                    call_show(&call, &mut stage, &mut followed)?;
+                }
+            }
             stage.has_begun &= !has_old_sums;
         }
     }
@@ -110,8 +134,16 @@ pub fn follow(show: &mut Show, tick_events: &TickEvents, takings: &Takings) -> R
     });
     // Bodies forget their memos in the first tick that goes by no module.
     let is_over = modules.is_empty() && coming.is_empty() && gone_by.module == Default::default();
-    *show = (!is_over).then(|| state.into());
+    let holds_any = holds_cues && !(state.cues.is_empty() && state.in_transit.taken.is_empty());
+    *show = (!is_over || holds_any).then(|| state.into());
     Ok(followed)
+}
+
+/// Those that a tick logs for the rules, and that are still to come.
+fn cues_in(tick_events: &TickEvents) -> impl Iterator<Item = &Cue> {
+    let is_theirs =
+        |cue: &&Cue| cue.says.topic.starts_with(RULES_TOPICS) && cue.says.tick >= tick_events.tick;
+    tick_events.cues.iter().filter(is_theirs)
 }
 
 fn take_in(state: &mut ShowState, tick_events: &TickEvents) {
@@ -124,10 +156,7 @@ fn take_in(state: &mut ShowState, tick_events: &TickEvents) {
             state.modules.push(module.clone());
         }
     }
-    let is_to_come = |cue: &Cue| cue.says.tick >= tick_events.tick;
-    for cue in
-        tick_events.cues.iter().filter(|cue| cue.says.topic.starts_with(RULES_TOPICS) && is_to_come(cue))
-    {
+    for cue in cues_in(tick_events) {
         if cue.number > state.last_cue {
             state.last_cue = cue.number;
             state.cues.push(cue.clone());
@@ -138,12 +167,17 @@ fn take_in(state: &mut ShowState, tick_events: &TickEvents) {
     state.cues.sort_by_key(|cue| cue.says.tick);
 }
 
-/// A call that traps leaves the board as it was.
-pub(crate) fn call_show(call: ShowCall, stage: &mut Stage, followed: &mut Followed) -> Result<(), HostFault> {
+/// Says whether it came to its end. A call that traps leaves the board as it was.
+pub(crate) fn call_show(
+    call: &ShowCall,
+    stage: &mut Stage,
+    followed: &mut Followed,
+) -> Result<bool, HostFault> {
     let answer = with_guest(&call.ruling.module, |guest| {
         let Some(guest) = guest else { return Ok(None) };
         Ok(call.make(guest)?.ok().map(|fuel| (fuel, guest.board().to_vec())))
     })?;
+    let has_ended = answer.is_some();
     match answer {
         Some((fuel, board)) => {
             followed.usage.add(Usage { calls: 1, fuel: fuel.into(), ..Usage::default() });
@@ -151,10 +185,10 @@ pub(crate) fn call_show(call: ShowCall, stage: &mut Stage, followed: &mut Follow
         }
         None => {
             followed.usage.add(Usage { calls: 1, traps: 1, events: 0, fuel: SHOW_FUEL.into() });
-            followed.trapped = Some(call);
+            followed.trapped = Some(call.clone());
         }
     }
-    Ok(())
+    Ok(has_ended)
 }
 
 pub(crate) fn hash_of(Stage { module, since, has_begun, is_halted, board }: &Stage) -> u64 {

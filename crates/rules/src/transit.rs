@@ -1,4 +1,5 @@
-//! Carries memos and rewards from a player's body to their next one. [`quayside_cluster::protocol::memos`] has the whole way.
+//! Carries memos from a player's body to their next one, and rewards from the log to a body.
+//! [`quayside_cluster::protocol::memos`] and [`quayside_cluster::protocol::rewards`] have the whole way.
 //!
 //! A lane goes by the show's state of one to [`HORIZON`] ticks before, whichever it has. So whatever a tick reads here is
 //! the same in all of those.
@@ -20,11 +21,11 @@ pub struct Deliveries {
 }
 
 impl Deliveries {
-    /// A reward in transit is offered only in one tick of [`HORIZON`], so that by the next offer everyone knows if it was taken.
+    /// Before the eighth rules a reward could be in transit. It was offered only in one tick of [`HORIZON`], so that by the next offer everyone knows if it was taken.
     pub fn of(in_transit: &InTransit, tick_events: &TickEvents, rules_run: bool) -> Deliveries {
         let tick = tick_events.tick;
         let returns = tick_events.returns().iter().map(|it| (it.body, belongings(in_transit, it))).collect();
-        let mut rewards = Vec::new();
+        let mut rewards = Vec::from_iter(tick_events.offers().iter().map(|it| (it.body, it.reward)));
         if rules_run && tick.0.is_multiple_of(HORIZON) {
             let known_to_all = in_transit.rewards.iter().filter(|(_, (joined, _))| *joined + HORIZON <= tick);
             rewards.extend(known_to_all.map(|(&body, &(_, reward))| (body, reward)));
@@ -50,7 +51,7 @@ impl Deliveries {
     }
 }
 
-/// A new reward takes the place of one that still waits.
+/// Before the eighth rules, a new reward took the place of one that still waited.
 fn belongings(in_transit: &InTransit, &Return { had, reward, .. }: &Return) -> Belongings {
     let had = match had {
         Had::These(belongings) => belongings,
@@ -62,8 +63,13 @@ fn belongings(in_transit: &InTransit, &Return { had, reward, .. }: &Return) -> B
 /// Ends a tick, before the show takes in its modules.
 pub fn follow(show: &mut ShowState, tick_events: &TickEvents, takings: &Takings) {
     let tick = tick_events.tick;
-    for body in &takings.rewarded {
-        Arc::make_mut(&mut show.in_transit).rewards.remove(body);
+    if let Some(settled) = tick_events.rewards.as_ref().and_then(|it| it.settled.as_ref()) {
+        Arc::make_mut(&mut show.in_transit).taken.retain(|&taken, _| taken > settled.through);
+    }
+    if tick_events.offers().is_empty() {
+        takings.rewarded.iter().for_each(|body| _ = Arc::make_mut(&mut show.in_transit).rewards.remove(body));
+    } else if !takings.rewarded.is_empty() {
+        Arc::make_mut(&mut show.in_transit).taken.insert(tick, takings.rewarded.clone());
     }
     for it in tick_events.returns() {
         let in_transit = Arc::make_mut(&mut show.in_transit);
@@ -100,4 +106,12 @@ pub fn part_with(show: &mut ShowState, tick: Tick, body: BodyId, mut belongings:
     if !belongings.is_empty() {
         in_transit.departed.insert(body, (tick, belongings));
     }
+}
+
+/// For a generation in which the log holds the rewards that waited here.
+pub fn drop_rewards(show: &mut ShowState) {
+    let InTransit { departed, rewards, .. } = Arc::make_mut(&mut show.in_transit);
+    rewards.clear();
+    departed.values_mut().for_each(|(_, belongings)| belongings.reward = 0);
+    departed.retain(|_, (_, belongings)| !belongings.is_empty());
 }

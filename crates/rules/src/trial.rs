@@ -16,6 +16,7 @@ use crate::show::{Followed, ShowCall, call_show};
 use crate::{LEAD_TICKS, WholeShow};
 
 const TRIAL_BODIES: usize = 200;
+const CROWDS_TRIED: [u32; 4] = [1, 12, 1000, 40_000];
 const TRIAL_TICKS: u64 = 2 * TICKS_PER_SECOND;
 
 /// One call that has trapped.
@@ -72,19 +73,26 @@ pub fn admit(wasm: &[u8]) -> Result<Module, NotAdmitted> {
 }
 
 /// How `show` would trap on a cue that is given after the `logged` ones, if it starts from this state. The sums of its
-/// tick cannot be known, so it must trap both on sums of 0 and on sums of 1.
-pub fn try_cue(state: &ShowState, logged: &[Cue], cue: &Cue) -> Result<Option<Trap>, HostFault> {
+/// tick cannot be known, so it must trap both on sums of 0 and on sums of 1. If the number of `bodies` is not known either, it
+/// must trap on crowds of every size that is tried.
+pub fn try_cue(
+    state: &ShowState,
+    logged: &[Cue],
+    cue: &Cue,
+    bodies: Option<u32>,
+) -> Result<Option<Trap>, HostFault> {
     let newer =
         logged.iter().filter(|it| it.number > state.last_cue && it.says.topic.starts_with(RULES_TOPICS));
     let mut earlier =
         Vec::from_iter(state.cues.iter().chain(newer).filter(|it| it.says.tick <= cue.says.tick));
     earlier.sort_by_key(|it| it.says.tick);
     let mut tried = WholeShow::default();
-    for sum in [1, 0] {
+    let crowds = bodies.map_or(CROWDS_TRIED.to_vec(), |bodies| vec![bodies]);
+    for (bodies, sum) in crowds.into_iter().flat_map(|bodies| [(bodies, 1), (bodies, 0)]) {
         let (mut stage, mut followed) = (state.latest().clone(), Followed::default());
         for cue in [None].into_iter().chain(earlier.iter().copied().chain([cue]).map(Some)) {
             let (tick, is_first) = (cue.map_or(0, |it| it.says.tick.0 as u32), (!stage.has_begun).into());
-            let turn = Turn { tick, bodies: 1, is_first, ..bytemuck::Zeroable::zeroed() };
+            let turn = Turn { tick, bodies, is_first, ..bytemuck::Zeroable::zeroed() };
             let call = ShowCall {
                 ruling: Ruling::of(state, &stage),
                 turn,
@@ -92,7 +100,7 @@ pub fn try_cue(state: &ShowState, logged: &[Cue], cue: &Cue) -> Result<Option<Tr
                 cue: cue.cloned(),
             };
             followed.trapped = None;
-            call_show(call, &mut stage, &mut followed)?;
+            call_show(&call, &mut stage, &mut followed)?;
         }
         if followed.trapped.is_none() {
             return Ok(None);

@@ -6,16 +6,17 @@ use quayside_cluster::protocol::memos::Belongings;
 use quayside_cluster::protocol::show::{Show, Takings, Usage};
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::CueNumber;
-use quayside_world::{Body, BodyId, Digest, Events, Moved, Tick};
+use quayside_world::{Body, BodyId, Digest, Events, Moved, Rules, Tick};
 
 use crate::bodies::{Acted, Ruling, ShowEvent};
 use crate::guest::HostFault;
-use crate::show::{Followed, follow};
-use crate::transit::part_with;
+use crate::show::{Followed, follow_under};
+use crate::transit::{drop_rewards, part_with};
 
 #[derive(Clone, Debug, Default)]
 pub struct WholeShow {
     pub state: Show,
+    rules: Rules,
     /// These are of the last tick.
     pub(crate) ruling: Option<Ruling>,
     pub(crate) acted: Acted,
@@ -26,6 +27,11 @@ impl WholeShow {
     /// From a checkpoint's.
     pub fn new(state: Show) -> WholeShow {
         WholeShow { state, ..WholeShow::default() }
+    }
+
+    /// To step ticks that earlier rules made.
+    pub fn under(self, rules: Rules) -> WholeShow {
+        WholeShow { rules, ..self }
     }
 
     /// The second half of a tick, as [`Moved::act`], and then the rules. `events` are made of `tick_events`.
@@ -55,26 +61,30 @@ impl WholeShow {
             self.acted =
                 self.ruling.as_ref().map(|ruling| act(ruling, bodies)).transpose()?.unwrap_or_default();
             self.acted.takings.parted = parted;
-            self.followed = follow(&mut self.state, tick_events, &self.acted.takings)?;
+            self.followed = follow_under(self.rules, &mut self.state, tick_events, &self.acted.takings)?;
             Ok(self.followed.sum)
         })
     }
 
-    /// The state with which a new generation opens, so many ticks later. No cue falls due in ticks that never happen.
+    /// The state with which a generation of these `rules` opens, so many ticks later. No cue falls due in ticks that never happen.
     /// The players of the bodies that are `left_out` of it keep their memos, as if they had left in the `last` tick.
     pub fn after_skipping<'a>(
         &self,
+        rules: u32,
         last: Tick,
         ticks: u64,
         left_out: impl IntoIterator<Item = &'a Body>,
     ) -> Show {
         let mut state = Arc::unwrap_or_clone(self.state.clone()?);
         left_out.into_iter().for_each(|body| part_with(&mut state, last, body.id, Belongings::of(body)));
+        if rules >= Rules::Eighth as u32 {
+            drop_rewards(&mut state);
+        }
         state.cues.iter_mut().for_each(|cue| cue.says.tick = cue.says.tick + ticks);
         Some(state.into())
     }
 
-    /// Those that the rules were given in the last tick.
+    /// Those that the rules took in the last tick.
     pub fn cues(&self) -> &[CueNumber] {
         &self.followed.cues
     }

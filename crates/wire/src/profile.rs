@@ -21,7 +21,7 @@ pub struct Profile {
     /// The player's id, unless their number spells it. Stewards see it, and players never do.
     #[serde(default)]
     pub login: Option<LoginId>,
-    /// For the show's rules, which are told it as the body joins. No player sees it.
+    /// For the show's rules. No player sees it. The log keeps it apart from the profile, where it is 0.
     #[serde(default)]
     pub reward: u32,
     /// They open the zones that admit them.

@@ -1,8 +1,8 @@
 //! All that a show's own rules can do to a body. `quayside-rules` runs them.
 //!
 //! A body has no room to spare, and a show without rules must not pay for any. So while a body is *ruled*, its memo
-//! takes the place of its trail, and the rules' sums carry the hash of its inputs instead. A ticket's reward waits in
-//! the same place until the rules have been given it, as there is no memo before that.
+//! takes the place of its trail, and the rules' sums carry the hash of its inputs instead. Before the eighth rules a
+//! ticket's reward waited in the same place until the rules had been given it.
 
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +62,14 @@ impl Body {
         match reward {
             0 => self,
             trail => Body { trail, marks: Marks(self.marks.0 | Marks::REWARDED), ..self },
+        }
+    }
+
+    /// For a generation in which the log holds the reward that waited here.
+    pub fn without_reward(self) -> Body {
+        match self.marks.has_reward() {
+            true => Body { trail: 0, marks: Marks(self.marks.0 & !Marks::REWARDED), ..self },
+            false => self,
         }
     }
 

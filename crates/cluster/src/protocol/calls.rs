@@ -436,8 +436,8 @@ pub enum Reply {
     Queue(QueueFigures),
     Maker(String),
     /// The kept checkpoint's state of the show's own rules, if they run and have not been swapped since. With it come the
-    /// last tick that is sealed, and the cues.
-    Rules(Show, Tick, Arc<CueSheet>),
+    /// last tick that is sealed, the cues, and the number of bodies.
+    Rules(Show, Tick, Arc<CueSheet>, u32),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -478,6 +478,10 @@ pub enum Obstacle {
     NoGround,
     #[error("an area that some tickets name has no free ground left")]
     FullArea,
+    #[error(
+        "the show's rules have as many players or rewards on record as they may (`operate rules unload` erases the record)"
+    )]
+    RulesFull,
 }
 
 /// A player who is in the venue.
@@ -594,6 +598,11 @@ pub enum CallError {
     RulesHalted,
     #[error("the show's rules would trap on that cue, and so never act on it")]
     RulesWouldTrap,
+    #[error(
+        "too many cues wait for rules that can take them; load a module that does not trap on them, with \
+         `operate rules load`"
+    )]
+    TooManyCuesHeld,
 }
 
 /// What gates must know of one action against a player. It ends the sessions whose bodies joined before its tick.

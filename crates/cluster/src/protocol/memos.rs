@@ -1,8 +1,11 @@
-//! How a memo and a reward go from a player's body to their next one.
+//! How a memo goes from a player's body to their next one.
 //!
 //! Only lanes know what a body has when it leaves, and only the control group knows whose it was. So lanes report it, and
 //! it stays in the show's state as [`InTransit`] until a kept checkpoint has brought it to the log. A join then carries
 //! it. A player who is back sooner does not wait for that: their join names the body that they had.
+//!
+//! Before the eighth rules a reward went the same way, and ticks that those made are still replayed. It is now always 0 here,
+//! and goes as [`super::rewards`] says.
 
 use std::collections::BTreeMap;
 
@@ -64,4 +67,7 @@ pub struct InTransit {
     pub departed: BTreeMap<BodyId, (Tick, Belongings)>,
     /// A body has room for a memo or a reward. If it has joined with both, the reward waits here, with the tick of the join.
     pub rewards: BTreeMap<BodyId, (Tick, u32)>,
+    /// The bodies that have taken the rewards that they were offered, by tick and by id, until the log has settled that.
+    #[serde(default)]
+    pub taken: BTreeMap<Tick, Vec<BodyId>>,
 }

@@ -21,6 +21,7 @@ pub mod memos;
 pub mod message;
 pub mod packed;
 pub mod planes;
+pub mod rewards;
 pub mod set_list;
 pub mod show;
 pub mod tick_events;

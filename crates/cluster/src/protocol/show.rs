@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quayside_wire::{Board, Cue, CueNumber, MAX_BOARD_BYTES};
-use quayside_world::{BodyId, Tick};
+use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
@@ -13,6 +13,9 @@ use crate::protocol::memos::{Belongings, InTransit};
 
 /// Without its names and other custom sections. Every checkpoint holds it.
 pub const MAX_MODULE_BYTES: usize = 32 << 10;
+
+/// A module takes over this long after the tick that logs it. Every part has compiled it by then.
+pub const LEAD_TICKS: u64 = 2 * TICKS_PER_SECOND;
 
 /// The rules are given the cues whose topics start with this.
 pub const RULES_TOPICS: &str = "rules.";
@@ -67,9 +70,12 @@ pub struct ShowState {
     pub last_cue: CueNumber,
     #[serde(default)]
     pub in_transit: Arc<InTransit>,
+    /// The cues on which `show` has trapped. They wait for the next module.
+    #[serde(default)]
+    pub set_aside: Vec<Cue>,
 }
 
-/// A venue that has no rules keeps nothing.
+/// None in a venue that has no rules, and nothing that waits for some.
 pub type Show = Option<Arc<ShowState>>;
 
 /// What one tick leaves for the bodies of a later one to go by.
@@ -96,7 +102,7 @@ pub struct Takings {
     pub sums: Vec<i64>,
     /// What those who have left in this tick took with them.
     pub parted: Vec<(BodyId, Belongings)>,
-    /// Those who have been given a reward that was in transit.
+    /// Those who have taken a reward that they were offered.
     pub rewarded: Vec<BodyId>,
 }
 
@@ -123,6 +129,9 @@ pub struct ShowHealth {
     /// Its id, as people read it.
     pub module: String,
     pub is_halted: bool,
+    /// See [`ShowState::cues_held`].
+    #[serde(default)]
+    pub cues_held: u32,
     /// Since the module took over, or the director started.
     pub usage: Usage,
 }
@@ -130,6 +139,12 @@ pub struct ShowHealth {
 impl ShowState {
     pub fn latest(&self) -> &Stage {
         self.stages.last().expect("a show has stages")
+    }
+
+    /// How many cues wait for another module to be loaded, when `tick` is over.
+    pub fn cues_held(&self, tick: Tick) -> usize {
+        let runs = self.latest().module != ModuleId::default() && !self.latest().is_halted;
+        self.set_aside.len() + if runs { 0 } else { self.cues.partition_point(|cue| cue.says.tick <= tick) }
     }
 
     /// Whether the last change that has been logged was a load, and not an unload.

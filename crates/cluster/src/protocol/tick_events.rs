@@ -10,6 +10,7 @@ use crate::protocol::assignment::Assignment;
 use crate::protocol::calls::CallRecord;
 use crate::protocol::ids::{LotId, PlanId};
 use crate::protocol::memos::{Belongings, MemoEvents, Return};
+use crate::protocol::rewards::{Offer, RewardEvents};
 use crate::protocol::set_list::SetChange;
 use crate::protocol::show::Module;
 
@@ -64,10 +65,12 @@ pub struct TickEvents {
     /// If there are any, this tick's leavers keep their memos.
     #[serde(default)]
     pub memos: Option<Box<MemoEvents>>,
+    #[serde(default)]
+    pub rewards: Option<Box<RewardEvents>>,
 }
 
 impl TickEvents {
-    /// The body of one of its joins. A player who returns is given their reward later in the tick, with their memo.
+    /// The body of one of its joins. Only before the eighth rules does a logged profile have a reward.
     pub fn joiner(&self, join: &Join) -> Body {
         let Ok(at) = self.profiles.binary_search_by_key(&join.body, |(body, _)| *body) else {
             return join.newcomer();
@@ -83,6 +86,10 @@ impl TickEvents {
 
     pub fn returns(&self) -> &[Return] {
         self.memos.as_ref().map_or(&[], |memos| &memos.returns)
+    }
+
+    pub fn offers(&self) -> &[Offer] {
+        self.rewards.as_ref().map_or(&[], |rewards| &rewards.offers)
     }
 
     /// Those of its leavers who keep their memos.

@@ -11,6 +11,7 @@ use quayside_wire::{Area, NO_BODY, PlayerId};
 use quayside_world::{BodyId, Ground, Lattice, Zone};
 
 use super::areas::bounds;
+use super::rules_cues::Giver;
 use super::state::{ControlEntry, ControlState, Departure, Member};
 
 /// In one answer.
@@ -182,7 +183,7 @@ impl ControlState {
                 }
             }
             Action::Cue(ref draft) => {
-                self.check_reaches_rules(draft)?;
+                self.check_reaches_rules(draft, Giver::Operator)?;
                 let number = self.cues.give(self.sealed, None, draft)?;
                 record.cue = self.cues.sheet().posted().last().map(|posted| (number, posted.cue.says.tick));
             }
@@ -191,7 +192,10 @@ impl ControlState {
                 self.pending.modules.retain(|earlier| earlier.is_none() && !module.is_none());
                 self.pending.modules.push(module.clone());
             }
-            Action::Set(ref command) => self.cues.command(self.sealed, command)?,
+            Action::Set(ref command) => {
+                command.list().map_or(Ok(()), |list| self.check_rules_can_hold(list))?;
+                self.cues.command(self.sealed, command)?
+            }
             Action::KeyInFile(_) | Action::Abridged { .. } => return Err(CallError::NotAllowed),
             Action::Find(_) | Action::Note(_) => {}
         }
@@ -236,7 +240,12 @@ impl ControlState {
             Query::AllCalls => Reply::Calls(self.staff.latest().take(CALLS_REMEMBERED).cloned().collect()),
             Query::TicketKeys => Reply::TicketKeys(self.open_cluster_state().admission.ticket_keys.clone()),
             Query::Cues => Reply::Cues(self.sealed, self.cues.sheet().clone()),
-            Query::Rules => Reply::Rules(self.settled_show(), self.sealed, self.cues.sheet().clone()),
+            Query::Rules => Reply::Rules(
+                self.settled_show(),
+                self.sealed,
+                self.cues.sheet().clone(),
+                self.members.len() as u32,
+            ),
             Query::Venue => Reply::Venue(self.open_cluster_state().venue.without_terrain()),
             Query::Doors => Reply::Doors(self.obstacles()),
             // Only the leader knows them.

@@ -13,6 +13,7 @@ use quayside_world::{BodyId, MemberHash, RULES_VERSION, TICKS_PER_SECOND};
 
 use super::call_queue::CallQueue;
 use super::pace::Due;
+use super::rewards::Circumstances;
 use super::session_manager::SessionManager;
 use super::state::{ControlEntry, ControlState};
 use super::ushers::Ushers;
@@ -127,6 +128,10 @@ impl LeaderState {
         areas.look_around(state);
         tick_events.players = control_entry.sessions.iter().map(|session| session.player).collect();
         tick_events.memos = state.memos.events_for(&tick_events, state.pending.memos.clone());
+        let (settled, is_halted) = (state.pending.rewards.clone(), state.are_rules_halted());
+        let circumstances = Circumstances { bodies: &state.bodies, settled, is_halted };
+        tick_events.rewards =
+            self.session_manager.rewards.events_for(&state.memos.rewards, &tick_events, circumstances);
         tick_events.member_hashes = member_hashes_after(
             &tick_events,
             state.member_hashes.clone(),

@@ -1,34 +1,34 @@
-//! The memos and rewards of players who are not in the venue. [`quayside_cluster::protocol::memos`] has the whole way that
+//! The memos of players who are not in the venue. [`quayside_cluster::protocol::memos`] has the whole way that
 //! they take. All of it follows from tick events, so history has it too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quayside_cluster::protocol::finality::{Checkpoint, HORIZON};
 use quayside_cluster::protocol::memos::{Had, MemoEvents, Recorded, Return};
 use quayside_cluster::protocol::show::Show;
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_wire::{PlayerId, Profile};
-use quayside_world::{BodyId, Tick};
+use quayside_world::{BodyId, Tick, World};
 use serde::{Deserialize, Serialize};
 
-/// At least so many of those who have left last are remembered.
-const PLAYERS_KEPT: usize = 100_000;
-/// The others are forgotten so many at a time, as finding them takes a look at all.
-const FORGOTTEN_AT_ONCE: usize = 10_000;
-/// For each player, so that two tickets cannot be shown in turn.
-const REWARDS_KEPT: usize = 16;
+use super::rewards::Rewards;
+
+/// Of those who have left with a memo. None is forgotten, or they could vote again. So no others are let in.
+const MOST_PLAYERS: usize = 1_000_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Memos {
     /// When the last module was logged, unless the rules have been unloaded since. Nothing is kept without one.
     loaded: Option<Tick>,
-    /// The last body that joined before the last unload. The rules have forgotten the rewards up to its.
+    /// The last body that joined before the last unload. The seventh rules had forgotten the rewards up to its.
     unloaded_through: BodyId,
-    /// Each of these bodies is about to go, and has this player and its ticket's reward.
+    /// Each of these bodies is about to go, and has this player. Only before the eighth rules is there a reward here.
     leaving: BTreeMap<BodyId, (PlayerId, u32)>,
     players: BTreeMap<PlayerId, Visit>,
     /// The bodies that have left with belongings which the log has yet to learn.
     awaited: BTreeMap<BodyId, PlayerId>,
+    #[serde(default)]
+    pub(super) rewards: Rewards,
 }
 
 /// How a player's last one ended.
@@ -36,13 +36,28 @@ pub struct Memos {
 struct Visit {
     left: Tick,
     had: Had,
-    /// Of their tickets so far, oldest first.
+    /// Those of their tickets so far, under the seventh rules.
     rewards: Vec<u32>,
 }
 
 impl Memos {
     pub fn loaded(&self) -> Option<Tick> {
         self.loaded
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.players.len() >= MOST_PLAYERS || self.rewards.is_full()
+    }
+
+    /// Whether a ticket of this player's would claim this reward.
+    pub fn would_give(&self, player: PlayerId, reward: u32) -> bool {
+        self.rewards.is_new(player, reward)
+    }
+
+    /// Whether a new body for this player, with a ticket that has this reward, could be kept on record.
+    pub fn has_room_for(&self, player: PlayerId, reward: u32) -> bool {
+        (self.players.len() < MOST_PLAYERS || self.players.contains_key(&player))
+            && !(self.rewards.is_full() && self.would_give(player, reward))
     }
 
     /// Lanes learn what a body has left with only so long after.
@@ -67,13 +82,7 @@ impl Memos {
         self.loaded?;
         let joiners = tick_events.joins.iter().zip(&tick_events.players);
         let returns = Vec::from_iter(joiners.filter_map(|(join, player)| {
-            let (Visit { had, rewards, .. }, reward) =
-                (self.players.get(player)?, tick_events.joiner(join).reward());
-            Some(Return {
-                body: join.body,
-                had: *had,
-                reward: if rewards.contains(&reward) { 0 } else { reward },
-            })
+            Some(Return { body: join.body, had: self.players.get(player)?.had, reward: 0 })
         }));
         let is_eventful = !tick_events.leaves.is_empty() || !returns.is_empty() || recorded.is_some();
         is_eventful.then(|| MemoEvents { returns, recorded }.into())
@@ -86,6 +95,7 @@ impl Memos {
 
     /// `last_body` is the last that has joined by the end of this tick.
     pub fn follow(&mut self, tick_events: &TickEvents, last_body: BodyId) {
+        self.rewards.follow(tick_events);
         for it in tick_events.returns() {
             if let Had::ThoseOf(body) = it.had {
                 self.awaited.remove(&body);
@@ -108,11 +118,48 @@ impl Memos {
         }
     }
 
+    /// Moves the rewards of a generation from before the eighth rules into the record. Those that still wait, in a body or in
+    /// the show's state, are owed. `inside` has each body that stays, with its player and its ticket's reward.
+    pub fn take_over_rewards(
+        &mut self,
+        mut inside: BTreeMap<BodyId, (PlayerId, u32)>,
+        ended: &World,
+        show: &Show,
+    ) {
+        inside.extend(
+            self.leaving.iter_mut().map(|(&body, (player, it))| (body, (*player, std::mem::take(it)))),
+        );
+        let in_transit = show.as_ref().map(|show| show.in_transit.clone()).unwrap_or_default();
+        for (body, &(player, _)) in &inside {
+            let in_its_body = ended.body(*body).map_or(0, |body| body.reward());
+            self.rewards.claim(player, in_transit.rewards.get(body).map_or(in_its_body, |it| it.1));
+        }
+        let returned = BTreeSet::from_iter(inside.values().map(|it| it.0));
+        for (&player, visit) in &mut self.players {
+            let waiting = match &mut visit.had {
+                Had::These(belongings) => std::mem::take(&mut belongings.reward),
+                Had::ThoseOf(body) => in_transit.departed.get(body).map_or(0, |(_, it)| it.reward),
+            };
+            // One who has returned has been handed it.
+            self.rewards.claim(player, if returned.contains(&player) { 0 } else { waiting });
+            visit.rewards.drain(..).for_each(|reward| self.rewards.note_given(player, reward));
+        }
+        let since_the_unload = inside.into_iter().filter(|&(body, _)| body > self.unloaded_through);
+        since_the_unload.for_each(|(_, (player, reward))| self.rewards.note_given(player, reward));
+    }
+
     /// For the next generation, after one that has ended so. Those who were leaving are left out of it.
     pub fn end_generation(&mut self, last: Tick, show: &Show, last_body: BodyId) {
         let leaving = std::mem::take(&mut self.leaving);
         if show.as_ref().is_some_and(|show| show.is_loaded()) {
             self.loaded = Some(last);
+            let is_settled =
+                show.iter().all(|it| it.coming.is_empty() && it.stages[0].module == it.latest().module);
+            if is_settled {
+                self.rewards.offer_from(last)
+            } else {
+                self.rewards.load(last)
+            }
             leaving.into_iter().for_each(|(body, whose)| self.part_with(last, body, whose));
         } else {
             self.unload(last_body);
@@ -121,8 +168,8 @@ impl Memos {
 
     fn unload(&mut self, last_body: BodyId) {
         if self.loaded.is_some() {
-            let leaving = std::mem::take(&mut self.leaving);
-            *self = Memos { unloaded_through: last_body, leaving, ..Memos::default() };
+            let Memos { leaving, rewards, .. } = std::mem::take(self);
+            *self = Memos { unloaded_through: last_body, leaving, rewards, ..Memos::default() };
         }
     }
 
@@ -147,15 +194,9 @@ impl Memos {
         if reward != 0 && body > self.unloaded_through {
             rewards.retain(|&it| it != reward);
             rewards.push(reward);
-            rewards.drain(..rewards.len().saturating_sub(REWARDS_KEPT));
         }
         self.players.insert(player, Visit { left, had: Had::ThoseOf(body), rewards });
         self.awaited.insert(body, player);
-        if self.players.len() == PLAYERS_KEPT + FORGOTTEN_AT_ONCE {
-            let mut by_age = Vec::from_iter(self.players.iter().map(|(&player, visit)| (visit.left, player)));
-            let (oldest, ..) = by_age.select_nth_unstable(FORGOTTEN_AT_ONCE);
-            oldest.iter().for_each(|&(_, player)| _ = self.forget(player));
-        }
     }
 
     fn forget(&mut self, player: PlayerId) -> Option<Visit> {
@@ -205,15 +246,15 @@ mod tests {
             self.seal(TickEvents { modules: vec![module], ..TickEvents::default() }, None);
         }
 
-        /// They come in with this reward, and leave in the next tick.
-        fn visit(&mut self, player: u64, reward: u32) -> Option<Return> {
+        /// They come in, and leave in the next tick.
+        fn visit(&mut self, player: u64) -> Option<Return> {
             self.last_body.0 += 1;
-            let (body, lot, profile) = (self.last_body, LotId(0), Profile { reward, ..Profile::default() });
+            let (body, lot) = (self.last_body, LotId(0));
             let joins =
                 vec![Join { body, place: Default::default(), elevation: 0, lot, role: Default::default() }];
-            let (players, profiles) = (vec![PlayerId(player)], vec![(body, profile.clone())]);
-            let returned = self.seal(TickEvents { joins, players, profiles, ..TickEvents::default() }, None);
-            self.memos.note_leaving(body, PlayerId(player), Some(&profile));
+            let players = vec![PlayerId(player)];
+            let returned = self.seal(TickEvents { joins, players, ..TickEvents::default() }, None);
+            self.memos.note_leaving(body, PlayerId(player), None);
             self.seal(TickEvents { leaves: vec![(body, lot)], ..TickEvents::default() }, None);
             returned
         }
@@ -230,37 +271,26 @@ mod tests {
     #[test]
     fn a_join_names_the_last_body_until_a_checkpoint_has_told_what_that_left_with() {
         let mut door = Door::with_rules();
-        assert_eq!(door.visit(7, 0), None);
+        assert_eq!(door.visit(7), None);
         assert_eq!([2, 3].map(|later| door.memos.may_return(PlayerId(7), door.tick + later)), [false, true]);
         door.keep(door.tick - 1, &[]);
-        assert_eq!(door.visit(7, 0).unwrap().had, Had::ThoseOf(BodyId(1)));
+        assert_eq!(door.visit(7).unwrap().had, Had::ThoseOf(BodyId(1)));
         door.keep(door.tick, &[BodyId(2)]);
-        assert_eq!(door.visit(7, 0).unwrap().had, Had::These(VOTED));
+        assert_eq!(door.visit(7).unwrap().had, Had::These(VOTED));
         door.keep(door.tick, &[]);
         assert!(door.memos.players.is_empty(), "one who has nothing takes no room");
     }
 
     #[test]
-    fn each_reward_is_given_once_until_an_unload_though_tickets_are_shown_in_turn() {
+    fn nobody_who_has_left_is_forgotten_and_with_a_full_record_only_they_may_come() {
         let mut door = Door::with_rules();
-        let given = [5, 5, 6, 5, 0, 6].map(|reward| door.visit(7, reward).map_or(reward, |it| it.reward));
-        assert_eq!(given, [5, 0, 6, 0, 0, 0]);
-        (100..200).for_each(|reward| _ = door.visit(7, reward));
-        assert_eq!(door.memos.players[&PlayerId(7)].rewards, Vec::from_iter(184..200));
+        (0..125_000).for_each(|player| _ = door.visit(player));
+        assert!((0..125_000).all(|player| door.memos.players.contains_key(&PlayerId(player))));
+        let visit = door.memos.players[&PlayerId(0)].clone();
+        door.memos.players.extend((125_000..MOST_PLAYERS as u64).map(|it| (PlayerId(it), visit.clone())));
+        let has_room = |door: &Door| [0, u64::MAX].map(|it| door.memos.has_room_for(PlayerId(it), 0));
+        assert_eq!(has_room(&door), [true, false]);
         door.load(Module::default());
-        assert_eq!(
-            [door.visit(7, 199), door.visit(7, 199)],
-            [None; 2],
-            "it waits anew while there are no rules"
-        );
-    }
-
-    #[test]
-    fn the_last_hundred_thousand_to_leave_are_remembered_and_not_many_more() {
-        let mut door = Door::with_rules();
-        (0..125_000).rev().for_each(|player| _ = door.visit(player, 0));
-        let Memos { players, awaited, .. } = &door.memos;
-        assert!((0..100_000).all(|player| players.contains_key(&PlayerId(player))));
-        assert!(players.len() < 110_000 && awaited.len() == players.len());
+        assert_eq!(has_room(&door), [true, true]);
     }
 }

@@ -9,6 +9,8 @@ mod calls;
 mod directory;
 #[cfg(test)]
 mod door;
+#[cfg(test)]
+mod exactly_once;
 mod grants;
 mod hellos;
 mod joins;
@@ -22,6 +24,7 @@ mod queue;
 mod quorum_read;
 mod receipts;
 mod registers;
+mod rewards;
 mod rules_cues;
 mod seats;
 mod session_manager;

@@ -43,6 +43,7 @@ impl DoorWatch {
             (Obstacle::Full, state.members.len() - state.leaving.len() >= capacity as usize),
             (Obstacle::NoGround, areas.is_venue_full),
             (Obstacle::FullArea, areas.is_any_full() && !areas.is_venue_full),
+            (Obstacle::RulesFull, state.memos.is_full()),
             (Obstacle::OverloadedGate, now < self.overloaded_gate + LATELY),
             (Obstacle::Queue, state.waitlist.waiting().len() > 0),
             (Obstacle::NoGate, now >= self.gate + LATELY),

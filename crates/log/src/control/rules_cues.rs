@@ -1,25 +1,65 @@
 //! What the control group knows of whether a cue would reach the show's own rules.
 
 use quayside_cluster::protocol::calls::CallError;
+use quayside_cluster::protocol::set_list::SetList;
 use quayside_cluster::protocol::show::{RULES_TOPICS, Show};
 use quayside_wire::CueDraft;
 use quayside_world::Rules;
 
 use super::state::ControlState;
 
+/// A cue that the rules cannot take is held for the next module, in every checkpoint. With so many, more are refused.
+const MOST_HELD: usize = 128;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Giver {
+    Operator,
+    Performer,
+}
+
 impl ControlState {
     /// It learns of a halt with the next kept checkpoint. The entries of earlier versions must get the answers that they had.
-    pub(super) fn check_reaches_rules(&self, draft: &CueDraft) -> Result<(), CallError> {
+    pub(super) fn check_reaches_rules(&self, draft: &CueDraft, by: Giver) -> Result<(), CallError> {
         if !draft.topic.starts_with(RULES_TOPICS) || self.open_cluster_state().rules < Rules::Seventh as u32 {
             return Ok(());
         }
         match self.pending.modules.last().map_or(self.memos.loaded().is_some(), |module| !module.is_none()) {
             false => Err(CallError::NoRules),
-            true if self.settled_show().is_some_and(|show| show.latest().is_halted) => {
-                Err(CallError::RulesHalted)
-            }
-            true => Ok(()),
+            true if self.are_rules_halted() => Err(CallError::RulesHalted),
+            // Performers cannot take the operator's last places.
+            true => self.check_holds_fewer(if by == Giver::Performer { MOST_HELD / 2 } else { MOST_HELD }),
         }
+    }
+
+    /// Once it runs, none of its cues is refused.
+    pub(super) fn check_rules_can_hold(&self, list: &SetList) -> Result<(), CallError> {
+        let mut cues = list.items.iter().flat_map(|item| &item.cues);
+        if cues.any(|cue| cue.topic.starts_with(RULES_TOPICS)) {
+            self.check_holds_fewer(MOST_HELD)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn check_holds_fewer(&self, most: usize) -> Result<(), CallError> {
+        let (latest, rules) = (self.open_cluster_state().latest(), self.open_cluster_state().rules);
+        let is_mended = self
+            .pending
+            .modules
+            .last()
+            .map_or(self.memos.loaded().is_some() && self.settled_show().is_none(), |module| {
+                !module.is_none()
+            });
+        let held = latest.show.as_ref().map_or(0, |show| show.cues_held(latest.tick));
+        if held < most || is_mended || rules < Rules::Eighth as u32 {
+            Ok(())
+        } else {
+            Err(CallError::TooManyCuesHeld)
+        }
+    }
+
+    pub(super) fn are_rules_halted(&self) -> bool {
+        self.settled_show().is_some_and(|show| show.latest().is_halted)
     }
 
     /// The kept checkpoint's, unless another module is to take over from the one that runs in it.
@@ -83,5 +123,26 @@ mod tests {
         assert_eq!(cue(state, "rules.vote"), Some(CallError::NoRules));
         state.revise(|it| it.rules = Rules::Sixth as u32);
         assert_eq!(cue(state, "rules.vote"), None, "an old log's entry does what it did");
+    }
+
+    #[test]
+    fn no_more_cues_are_taken_than_can_be_held_until_a_module_is_loaded() {
+        let (state, module) = (&mut with_a_steward(Venue::plaza()), Module::new("\0asm".into()));
+        call(state, Action::Rules(module.clone()));
+        seal(state);
+        let trapped_on =
+            quayside_wire::Cue { number: Default::default(), by: None, says: CueDraft::default() };
+        let (stages, tick) = (vec![Stage { module: module.id, ..Stage::default() }], state.sealed);
+        let show = ShowState { stages, set_aside: vec![trapped_on; MOST_HELD], ..ShowState::default() };
+        state.revise(|it| {
+            let kept = Arc::make_mut(&mut it.kept);
+            (kept.tick, kept.show) = (tick, Some(show.into()));
+        });
+        assert_eq!(
+            [cue(state, "rules.vote"), cue(state, "lights")],
+            [Some(CallError::TooManyCuesHeld), None]
+        );
+        call(state, Action::Rules(module));
+        assert_eq!(cue(state, "rules.vote"), None);
     }
 }

@@ -15,6 +15,7 @@ use quayside_cluster::protocol::ids::{Epoch, LotId, PlanId, SessionKey};
 use quayside_cluster::protocol::lineage::{Lineage, Start};
 use quayside_cluster::protocol::memos::Recorded;
 use quayside_cluster::protocol::message::{Admitted, SessionEnd};
+use quayside_cluster::protocol::rewards::Settled;
 use quayside_cluster::protocol::show::Module;
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_cluster::timeouts::JOIN_BELIEVED_FOR;
@@ -30,6 +31,7 @@ use super::bans::Bans;
 use super::known_keys::KnownKeys;
 use super::memos::Memos;
 use super::queue::{QueueEntry, Waitlist};
+use super::rules_cues::Giver;
 use super::sessions::PastSessions;
 use super::spectators::Spectators;
 use super::staff::Staff;
@@ -176,6 +178,8 @@ pub struct PendingChanges {
     pub off_air: Option<bool>,
     #[serde(default)]
     pub memos: Option<Recorded>,
+    #[serde(default)]
+    pub rewards: Option<Settled>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -553,7 +557,7 @@ impl ControlState {
                     self.pending.off_air = Some(airing.is_switched_off);
                 }
             }
-            Proposal::Cue(cue) if self.check_reaches_rules(&cue.draft).is_err() => {
+            Proposal::Cue(cue) if self.check_reaches_rules(&cue.draft, Giver::Performer).is_err() => {
                 self.cues.refuse_performer(self.bodies[&cue.session.player], cue, CueRefusal::NotAllowed)
             }
             Proposal::Cue(cue) => {
@@ -569,6 +573,7 @@ impl ControlState {
             let unrecorded =
                 recorded.next().through(checkpoint.tick).rev().zip(digests.iter().rev().copied());
             self.pending.memos = self.memos.news_in(checkpoint);
+            self.pending.rewards = self.memos.rewards.news_in(checkpoint);
             self.pending.announced.extend(unrecorded);
             self.pending.announced.sort_unstable_by_key(|&(tick, _)| tick);
         }

@@ -120,6 +120,9 @@ impl Residents {
 
     /// For a generation that opens after `tick`, with the bodies of a world that has `ended`, and its `show`.
     pub fn move_to(&mut self, tick: quayside_world::Tick, ended: &quayside_world::World, show: &Show) {
+        let mut ticket = |body| self.profiles.get_mut(&body).map_or(0, |it| std::mem::take(&mut it.reward));
+        let inside = self.players.iter().map(|(&body, &player)| (body, (player, ticket(body)))).collect();
+        self.memos.take_over_rewards(inside, ended, show);
         self.memos.end_generation(ended.tick(), show, self.last_body);
         self.players.retain(|&body, _| ended.body(body).is_some());
         self.profiles.retain(|body, _| self.players.contains_key(body));

@@ -75,6 +75,20 @@ impl Summary {
             fences,
         }
     }
+
+    /// These bodies open with an intent, which is to lapse unless their players are heard.
+    pub(crate) fn watch<'a>(&mut self, bodies: impl Iterator<Item = &'a quayside_world::Body>) {
+        let mut unknown = BTreeMap::from_iter(bodies.map(|body| (body.id, body.last_input())));
+        self.accounts.iter_mut().for_each(|it| it.active = unknown.remove(&it.body).is_some());
+        let active = |(body, highest)| AccountSummary {
+            body,
+            highest,
+            reach_before: 0,
+            touched_before: 0,
+            active: true,
+        };
+        self.accounts.extend(unknown.into_iter().map(active));
+    }
 }
 
 #[derive(Debug)]

@@ -65,8 +65,14 @@ impl Rig {
     fn open_to_waiters(&mut self) -> Vec<Profile> {
         self.operate(Action::Doors { closed: false });
         self.run_for(ms(1000));
-        let profiles = self.witness.history.tick_events.iter().flat_map(|it| &it.profiles);
-        profiles.map(|it| it.1.clone()).collect()
+        let mut entered = Vec::new();
+        for tick_events in &self.witness.history.tick_events {
+            let claims = tick_events.rewards.iter().flat_map(|it| &it.claims);
+            let with_reward =
+                |((_, profile), &(_, reward)): (&(_, Profile), _)| Profile { reward, ..profile.clone() };
+            entered.extend(tick_events.profiles.iter().zip(claims).map(with_reward));
+        }
+        entered
     }
 }
 

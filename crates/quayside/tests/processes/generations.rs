@@ -15,7 +15,7 @@ use quayside_server::api::ApiClient;
 use quayside_server::api::replies::{Me, Player};
 use quayside_store::archive::{Checkpoints, History, Kind, Opening, StoredFile};
 use quayside_wire::{Reason, TicketIssuer};
-use quayside_world::{Body, BodyId, Place, StateSum, Tick, Venue, metres};
+use quayside_world::{Body, BodyId, Place, StateSum, Tick, Venue, World, metres};
 
 use crate::operator::operate;
 use crate::stewards::{join, reason};
@@ -86,6 +86,16 @@ fn visit(up: &Up, player: u64) -> (Body, Tick) {
 
 fn apart(a: Place, b: Place) -> f64 {
     metres(a.x - b.x).hypot(metres(a.y - b.y))
+}
+
+/// A body that ended a generation as it was `then` slides to a halt in the next, and is `found` exactly on that path.
+fn assert_goes_on(then: Body, found: Body) {
+    let mut world =
+        World::restore(Tick::OPENING, Default::default(), Venue::plaza(), vec![then.carried_on()]);
+    let path =
+        Vec::from_iter((0..150).map(|_| (world.bodies()[0].place(), world.step(Default::default())).0));
+    assert!(path.contains(&found.place()), "{found:?} does not go on from {then:?}");
+    assert_eq!((found.id, found.last_input()), (then.id, then.last_input()));
 }
 
 /// A body in the last tick that a history holds before `end`.
@@ -535,7 +545,7 @@ fn a_world_whose_disks_are_gone_goes_on_from_its_store_and_can_then_be_upgraded(
     assert!(said.contains(&format!("whole up to tick {whole}.")), "{said}");
     let (up, then) = (Up::start(&new, 3), replayed(&store, first.id, whole.next()));
     let (found, acted) = visit(&up, 7);
-    assert_eq!((found.id, found.place(), found.last_input()), (then.id, then.place(), then.last_input()));
+    assert_goes_on(then, found);
     assert!(apart(found.place(), first.place()) > 0.5, "it never moved");
     assert!(last_opening(&new) > heard_of && visit(&up, 9).0.id > latecomer.id, "a number was used again");
     up.stop(Signal::INT);
@@ -546,7 +556,7 @@ fn a_world_whose_disks_are_gone_goes_on_from_its_store_and_can_then_be_upgraded(
     let (again, _) = visit(&up, 7);
     up.stop(Signal::INT);
     let then = replayed(&new.join("show"), first.id, opening);
-    assert_eq!((again.id, again.place(), again.last_input()), (then.id, then.place(), then.last_input()));
+    assert_goes_on(then, again);
     assert!(opening > acted && again.last_input() > found.last_input());
 
     // With a hole and no checkpoint after it, it is whole only as far as that. And a store that is taken over shuts the

@@ -13,7 +13,7 @@ use quayside_operations::launcher::Signal;
 use quayside_store::archive::{History, Kind, Unpacked};
 use quayside_store::log::EngineDisk;
 use quayside_wire::{Answer, Reason};
-use quayside_world::{Body, BodyId, Digest, InputNumber, TICKS_PER_SECOND, Tick};
+use quayside_world::{Body, BodyId, Digest, InputNumber, Rules, TICKS_PER_SECOND, Tick};
 use tempfile::TempDir;
 
 use crate::generations::{run, succeed, unpack};
@@ -77,8 +77,8 @@ fn last(history: &Path, kind: Kind) -> Unpacked {
     Unpacked::of(&bytes).unwrap()
 }
 
-/// `theirs` is what the release itself made of the same world. d39c311a began every trail again, where ours are as the `old`
-/// history leaves them. Gives the digest with which that ends.
+/// `theirs` is what the release itself made of the same world. d39c311a began every trail again, and every release put the
+/// bodies at rest, where ours are as the `old` history leaves them. Gives the digest with which that ends.
 fn assert_opens_as(world: &Released, theirs: &Path, ours: &Path, old: &Path) -> Digest {
     let seen = |history| {
         let (opening, checkpoint) =
@@ -99,6 +99,10 @@ fn assert_opens_as(world: &Released, theirs: &Path, ours: &Path, old: &Path) -> 
     let ended = old.replay_to(&stretch, last_tick).unwrap();
     let with_its_trail = |mut body: Body| {
         let before = *ended.world().body(body.id).unwrap();
+        if stretch.rules().unwrap() >= Rules::Sixth {
+            assert_eq!(body, before.at_rest());
+            return before.carried_on();
+        }
         bytemuck::bytes_of_mut(&mut body)[TRAIL].copy_from_slice(&bytemuck::bytes_of(&before)[TRAIL]);
         body
     };
@@ -107,9 +111,16 @@ fn assert_opens_as(world: &Released, theirs: &Path, ours: &Path, old: &Path) -> 
     }
     // The releases before af424dcd kept no memos for players. From now on they are kept, if the world has rules.
     let mut ours = seen(ours);
+    let kept_memos = expected.3.memos.loaded().is_some();
+    // Every release kept a ticket's reward in its profile, and ours is on record instead.
+    for (body, profile) in &expected.3.profiles {
+        assert!(!ours.3.memos.would_give(expected.3.players[body], profile.reward));
+    }
+    expected.3.move_to(Tick::OPENING, ended.world(), &ended.show().state);
+    expected.3.programme = Default::default();
     assert_eq!(ours.3.memos.loaded().is_some(), ended.show().state.is_some());
-    if expected.3.memos.loaded().is_none() {
-        ours.3.memos = Default::default();
+    if !kept_memos {
+        (ours.3.memos, expected.3.memos) = Default::default();
     }
     assert_eq!(ours, expected);
     ended.world().digest()
@@ -192,7 +203,10 @@ fn assert_is_upgraded_whole(world: &Released) {
     let exactly = |history| {
         let file = last(history, Kind::Checkpoint);
         assert!(file.full_checkpoint().unwrap().goes_on_from(ended));
-        quayside_log::Residents { memos: Default::default(), ..file.register().unwrap().0 }
+        let mut residents = file.register().unwrap().0;
+        // The memos have the rewards, and have been compared.
+        residents.profiles.values_mut().for_each(|profile| profile.reward = 0);
+        quayside_log::Residents { memos: Default::default(), ..residents }
     };
     assert_eq!(exactly(&ours), exactly(&theirs));
     // Had an archive stored a segment without the log's hearing of that, any other bytes would seem another course.

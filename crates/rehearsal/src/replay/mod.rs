@@ -241,7 +241,10 @@ fn world_at(history: &History, stretch: &Stretch, tick: Tick) -> Result<(World, 
         full_checkpoint.checkpoint.venue.clone(),
         bodies,
     );
-    Ok((world.under(stretch.rules()?), WholeShow::new(full_checkpoint.checkpoint.show.clone())))
+    Ok((
+        world.under(stretch.rules()?),
+        WholeShow::new(full_checkpoint.checkpoint.show.clone()).under(stretch.rules()?),
+    ))
 }
 
 fn step(

@@ -5,7 +5,7 @@ use quayside_wire::{Cue, CueDraft, CueNumber, Profile};
 use quayside_world::scenes::{self, Movement, Scene};
 use quayside_world::{
     Body, BodyId, Bounds, Digest, Encounter, Events, Input, InputNumber, Intent, MemberHash, Memo, Passages,
-    Place, StateSum, Tick, Venue, World, Zone, metres, units,
+    Place, RULES_VERSION, Rules, StateSum, Tick, Venue, World, Zone, metres, units,
 };
 
 use super::*;
@@ -554,7 +554,7 @@ fn a_cue_is_given_once_though_a_new_generation_logs_it_again() {
     assert_eq!(play(&mut show, 1..=100, logged), [(2, 80), (4, 99)]);
 
     // Events were sealed up to tick 94, so the log moves cues by 206. Cue 1 is from before the rules, and no history has cue 6.
-    let mut show = WholeShow::new(show.after_skipping(Tick(100), 200, []));
+    let mut show = WholeShow::new(show.after_skipping(RULES_VERSION, Tick(100), 200, []));
     let cues = [(1, 206), (2, 286), (3, 356), (4, 305), (5, 308), (6, 360)].map(cue).into();
     let logged = TickEvents { tick: Tick(304), cues, ..TickEvents::default() };
     assert_eq!(play(&mut show, 301..=400, logged), [(5, 302), (3, 356), (6, 360)]);
@@ -594,7 +594,9 @@ fn a_cue_is_found_to_trap_only_if_no_earlier_cue_or_sum_would_prevent_that() {
             CueDraft { tick: Tick(tick), topic: "rules.a".into(), data: data.into(), ..CueDraft::default() };
         Cue { number: CueNumber(1), by: None, says }
     };
-    let why = |logged: &[Cue], data| try_cue(&state, logged, &cue(500, data)).unwrap().map(|trap| trap.why);
+    let why = |logged: &[Cue], data| {
+        try_cue(&state, logged, &cue(500, data), Some(1)).unwrap().map(|trap| trap.why)
+    };
     assert_eq!([why(&[], "0"), why(&[], "1"), why(&[], "s")], [Some("divided by zero"), None, None]);
     assert_eq!([why(&[cue(499, "1")], "0"), why(&[cue(501, "1")], "0")], [None, Some("divided by zero")]);
 }
@@ -672,4 +674,53 @@ fn a_module_that_clears_its_board_when_it_begins_keeps_nothing_of_the_last_ones_
         0
     );
     assert_eq!(total_after_a_swap(&board), 3000, "one that goes on with the last one's game loses no vote");
+}
+
+#[test]
+fn a_cue_is_tried_on_the_crowd_that_there_is_or_on_several_if_that_is_not_known() {
+    // On a cue it divides by half of the bodies.
+    let text = r#"(module (memory 1) (func (export "body")) (func (export "show") (if (i32.load (i32.const 4112))
+      (then (drop (i32.div_u (i32.const 9) (i32.shr_u (i32.load (i32.const 4100)) (i32.const 1))))))))"#;
+    let state =
+        Stage::new(scenes::riot(1, 1), admit(&wat::parse_str(text).unwrap()).unwrap()).show.state.unwrap();
+    let says = CueDraft { tick: Tick(500), topic: "rules.a".into(), ..CueDraft::default() };
+    let cue = Cue { number: CueNumber(1), by: None, says };
+    let traps = |bodies| try_cue(&state, &[], &cue, bodies).unwrap().is_some();
+    assert_eq!([Some(1), Some(4), None].map(traps), [true, false, false]);
+}
+
+#[test]
+fn a_cue_that_finds_no_rules_or_a_trap_waits_for_the_next_module_but_not_in_ticks_of_the_seventh_rules() {
+    use crate::abi::{BOARD, SUMS};
+    let text = format!(
+        r#"(module (memory 1) (func (export "body")) (func (export "show") (if (i32.load (i32.const 4112)) (then unreachable))
+             (i32.store (i32.const {BOARD}) (i32.add (i32.load (i32.const {BOARD})) (i32.load (i32.const {SUMS}))))))"#
+    );
+    let traps = Module::new(wat::parse_str(text).unwrap().into());
+    let loads = [(10, traps), (100, Module::default()), (200, untried("", ""))];
+    // Each is logged in the tick of its number: before any rules, for those that trap, for none, and across the unload.
+    let dues = [(1, 5), (11, 80), (12, 180), (13, 300)];
+    for (rules, expected, sums) in [(Rules::Seventh, &[][..], 29), (Rules::Eighth, &[1, 11, 12, 13], 30)] {
+        let (mut show, mut taken) = (None, Vec::new());
+        for tick in 1..=310 {
+            let cue = |&(number, due)| {
+                let says = CueDraft { tick: Tick(due), topic: "rules.a".into(), ..CueDraft::default() };
+                Cue { number: CueNumber(number), by: None, says }
+            };
+            let tick_events = TickEvents {
+                tick: Tick(tick),
+                member_hashes: vec![MemberHash::of([BodyId(1)])],
+                modules: loads.iter().filter(|it| it.0 == tick).map(|it| it.1.clone()).collect(),
+                cues: dues.iter().filter(|it| it.0 == tick).map(cue).collect(),
+                ..TickEvents::default()
+            };
+            let takings = quayside_cluster::protocol::show::Takings { sums: vec![1], ..Default::default() };
+            let followed = show::follow_under(rules, &mut show, &tick_events, &takings).unwrap();
+            taken.extend(followed.cues.iter().map(|it| it.0));
+            if tick == 99 {
+                assert_eq!(show.as_ref().unwrap().latest().board[..], [sums], "{rules:?}");
+            }
+        }
+        assert_eq!(taken, expected, "{rules:?}");
+    }
 }

@@ -124,7 +124,7 @@ fn a_lane_hands_back_the_same_whichever_state_within_the_horizon_it_has() {
 #[test]
 fn a_memo_does_not_outlive_an_unload_in_transit_and_one_that_is_left_out_of_a_generation_is_kept() {
     let mut stage = Stage::with_a_winner();
-    let opening = stage.show.after_skipping(Tick(7), 200, stage.world.bodies()).unwrap();
+    let opening = stage.show.after_skipping(RULES_VERSION, Tick(7), 200, stage.world.bodies()).unwrap();
     let memo = Memo { own: 5, ..Memo::default() };
     assert_eq!(opening.in_transit.departed[&BodyId(1)], (Tick(7), Belongings { memo, reward: 0 }));
 

@@ -325,7 +325,7 @@ paths:
       tags: [operator]
       operationId: giveCue
       summary: Send every player a small message for a given tick. See docs/cues.md. One that takes the show off air is answered once the store has it, or with 503 after 8 s
-      description: A cue whose topic begins with `rules.` is refused with 409 while the show's own rules are absent or halted, and with 400 if they would trap on it
+      description: A cue whose topic begins with `rules.` is refused with 409 while the show's own rules are absent or halted or too many cues wait for them, and with 400 if they would trap on it
       parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
         required: true
@@ -457,7 +457,7 @@ components:
       required: [open, obstacles, words]
       properties:
         open: { type: boolean, description: There is no obstacle }
-        obstacles: { type: array, items: { enum: [closed, full, overloaded, overloaded_gate, no_gate, queue, waiting, no_ground, full_area] } }
+        obstacles: { type: array, items: { enum: [closed, full, overloaded, overloaded_gate, no_gate, queue, waiting, no_ground, full_area, rules_full] } }
         words: { type: string, description: The same as a sentence }
     PlayerNumber: { type: string, pattern: "^[0-9]{1,20}$", description: What other players know a player by }
     PlayerId: { type: string, minLength: 1, maxLength: 255, description: "The `sub` of the player's ticket, of at most 255 bytes. It is not markup" }

@@ -42,7 +42,10 @@ impl From<Vec<Obstacle>> for Doors {
             [] => "The doors are open.".into(),
             [Obstacle::Closed] => "The doors are closed.".into(),
             [Obstacle::Queue] => "The doors are open. Those in the queue get in first.".into(),
-            _ if obstacles.iter().all(|it| matches!(it, Obstacle::OverloadedGate | Obstacle::FullArea)) => {
+            _ if obstacles.iter().all(|it| {
+                matches!(it, Obstacle::OverloadedGate | Obstacle::FullArea | Obstacle::RulesFull)
+            }) =>
+            {
                 format!("Some newcomers do not get in: {reasons}.")
             }
             _ => format!("Newcomers do not get in: {reasons}."),
@@ -142,6 +145,7 @@ pub(super) fn refusal(error: CallError) -> Reply {
         | CallError::Overtaken
         | CallError::NoRules
         | CallError::RulesHalted
+        | CallError::TooManyCuesHeld
         | CallError::HeldUp => 409,
         CallError::VenueChanged => 412,
         CallError::NoVersion => 428,

@@ -1,4 +1,4 @@
-//! A show's rules are given each of their cues once, and as soon as they can take it.
+//! A show's rules take each of their cues once, and as soon as they can.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,10 +14,9 @@ use crate::Breach;
 pub struct RulesCues {
     /// Each with the tick in which it is due.
     owed: BTreeMap<CueNumber, Tick>,
-    /// They have been given, or fell due when no module ran.
-    over: BTreeSet<CueNumber>,
-    /// The venue has had no rules since they were logged, so it need not have kept them.
-    unkept: BTreeSet<CueNumber>,
+    taken: BTreeSet<CueNumber>,
+    /// The module that runs has trapped in a tick in which these were first in line.
+    trapped_on: BTreeSet<CueNumber>,
     /// When the module began by which the bodies go in the next tick, if there is one.
     bodies_go_by: Option<Tick>,
     pub not_repeated: u64,
@@ -35,35 +34,39 @@ impl RulesCues {
         show: &WholeShow,
         is_empty: bool,
     ) -> Result<(), Breach> {
-        let (tick, Some(state)) = (tick_events.tick, &show.state) else {
-            self.unkept.extend(std::mem::take(&mut self.owed).into_keys());
-            self.unkept.extend(tick_events.cues.iter().map(|cue| cue.number));
-            return Ok(());
-        };
+        let tick = tick_events.tick;
         for cue in tick_events.cues.iter().filter(|cue| cue.says.topic.starts_with("rules.")) {
-            if self.over.contains(&cue.number) {
+            if self.taken.contains(&cue.number) {
                 self.not_repeated += 1;
             } else if cue.says.tick >= tick {
                 self.owed.insert(cue.number, cue.says.tick);
             }
         }
+        let Some(state) = &show.state else {
+            promise!(2, self.owed.is_empty(), "{:?} were dropped in tick {tick}", self.owed);
+            return Ok(());
+        };
         let stage = state.latest();
         let runs = stage.module != Default::default() && !stage.is_halted;
         // After a swap, cues wait until the bodies have changed over too.
         let is_swapping = self.bodies_go_by.is_some_and(|since| since != stage.since);
         self.bodies_go_by =
             state.stages.first().filter(|it| it.module != Default::default()).map(|it| it.since);
-        for &given in show.cues() {
-            promise!(2, self.over.insert(given), "the rules were given {given:?} again in tick {tick}");
-            let due = self.owed.remove(&given);
-            promise!(2, due.is_some_and(|due| due <= tick), "{given:?}, due in {due:?}, was given in {tick}");
+        if stage.since == tick {
+            self.trapped_on.clear();
         }
-        if show.cues().is_empty() && state.coming.is_empty() && !(runs && (is_empty || is_swapping)) {
-            for (number, due) in self.owed.extract_if(.., |_, due| *due <= tick) {
-                let is_excused = !runs || self.unkept.contains(&number);
-                promise!(2, is_excused, "the rules were not given {number:?}, due in tick {due}");
-                self.over.insert(number);
-            }
+        for &taken in show.cues() {
+            promise!(2, self.taken.insert(taken), "the rules took {taken:?} again in tick {tick}");
+            let due = self.owed.remove(&taken);
+            promise!(2, due.is_some_and(|due| due <= tick), "{taken:?}, due in {due:?}, was taken in {tick}");
+        }
+        let has_trapped = show.usage().traps > show.takings().usage.traps;
+        let set_aside = state.set_aside.iter().filter(|it| has_trapped && self.trapped_on.insert(it.number));
+        let has_tried_one = set_aside.count() > 0 || !show.cues().is_empty();
+        if runs && !has_tried_one && state.coming.is_empty() && !is_empty && !is_swapping {
+            let missed =
+                self.owed.iter().find(|&(number, due)| *due <= tick && !self.trapped_on.contains(number));
+            promise!(2, missed.is_none(), "the rules were not given {missed:?} in tick {tick}");
         }
         Ok(())
     }

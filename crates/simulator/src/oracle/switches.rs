@@ -1,4 +1,4 @@
-//! What may happen between two generations: everyone comes to rest, and whoever was leaving has left.
+//! What may happen between two generations: every intent to move ends, and whoever was leaving has left.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,8 +30,9 @@ impl Switch {
     /// Of the opening it believes only who stays.
     pub(super) fn carry_over(&self, world: &World) -> World {
         let (tick, lots) = (self.opening.checkpoint.tick, self.lots());
-        let bodies =
-            Vec::from_iter(world.bodies().iter().filter(|it| lots.contains_key(&it.id)).map(Body::at_rest));
+        let bodies = Vec::from_iter(
+            world.bodies().iter().filter(|it| lots.contains_key(&it.id)).map(Body::carried_on),
+        );
         World::restore(tick, world.digest().then(tick, StateSum::of(&bodies)), world.venue().clone(), bodies)
     }
 

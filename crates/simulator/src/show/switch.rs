@@ -12,7 +12,7 @@ use quayside_cluster::protocol::lineage::{Lineage, StartId};
 use quayside_cluster::{Address, Layout};
 use quayside_consensus::Disk as _;
 use quayside_log::{Answered, Genesis, Remains, ShardRemains};
-use quayside_world::{Body, Tick};
+use quayside_world::{Body, RULES_VERSION, Tick};
 use rand::RngExt;
 
 use super::{Show, hosts};
@@ -100,7 +100,7 @@ impl Show {
         residents.move_to(tick, world, &replayer.show().state);
         let stay = |bodies: &[Body]| {
             Vec::from_iter(
-                bodies.iter().filter(|it| residents.players.contains_key(&it.id)).map(Body::at_rest),
+                bodies.iter().filter(|it| residents.players.contains_key(&it.id)).map(Body::carried_on),
             )
         };
         let lots =
@@ -108,7 +108,7 @@ impl Show {
         let mut full_checkpoint = Genesis::full_checkpoint(tick, world.digest(), world.venue().clone(), lots);
         let left_out = world.bodies().iter().filter(|it| !residents.players.contains_key(&it.id));
         Arc::make_mut(&mut full_checkpoint.checkpoint).show =
-            replayer.show().after_skipping(last, tick.since(last), left_out);
+            replayer.show().after_skipping(RULES_VERSION, last, tick.since(last), left_out);
         let lineage =
             Lineage::of_generation(lineage.world, lineage.generation + 1, StartId(self.rng.random()));
         self.narrate(format_args!("SWITCH to {layout:?}, from tick {last} to {tick}"));

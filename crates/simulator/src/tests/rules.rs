@@ -33,4 +33,5 @@ fn under_faults_and_switches_a_player_who_comes_back_has_the_memo_that_they_left
     let shows = shows(8, |seed| Script { revolving: true, ..Script::from_seed(seed) }.with_changes());
     let returned: u64 = shows.iter().map(|it| it.memos_returned).sum();
     assert!(returned > 20, "only {returned} memos were handed back");
+    assert!(shows.iter().map(|it| it.rewards_taken).sum::<u64>() > 20, "few rewards were taken");
 }

@@ -538,7 +538,7 @@ fn open_generation(history: &History, tick: Tick, account: &str) {
     let before = history.last_stretch().unwrap();
     let link = history.read(Kind::Segment, before.last, |file| Ok(file.link())).unwrap_or(before.start.1);
     let ended = history.replay_to(&before, before.last).unwrap();
-    let state = crate::generation::first_state(&ended, tick, quayside_world::RULES_VERSION, |_| true);
+    let state = crate::generation::first_state(&ended, tick, [RULES_VERSION; 2], |_| true);
     let header = Header { generation: before.header.generation + 1, ..before.header.clone() };
     let (after, earlier) = ((before.last, link), before.header);
     // An empty account stands for an opening of an earlier release, which has no name.

@@ -79,7 +79,12 @@ impl Derivation {
             self.start.clone(),
             |state, ((last_ticks, opening), rules)| {
                 let stays = |body| opening.players.binary_search_by_key(&body, |it| it.0).is_ok();
-                Ok(first_state(&self.step(&state, &opening.earlier, last_ticks)?, opening.tick, rules, stays))
+                Ok(first_state(
+                    &self.step(&state, &opening.earlier, last_ticks)?,
+                    opening.tick,
+                    [opening.earlier.rules, rules],
+                    stays,
+                ))
             },
         )
     }
@@ -160,30 +165,31 @@ fn folder(archive: &Path, tick: Tick) -> PathBuf {
     archive.join(format!("{:012}.{EXTENSION}", tick.0))
 }
 
-/// Of the generation that opens at `tick` with these `rules`, after one that has `ended` so. Everyone who stays stands still where they were.
+/// Of the generation that opens at `tick` with these `rules`, after one that has `ended` so under the `earlier`.
 pub(crate) fn first_state(
     ended: &Replayer,
     tick: Tick,
-    rules: u32,
+    [earlier, rules]: [u32; 2],
     stays: impl Fn(BodyId) -> bool,
 ) -> FullCheckpoint {
-    let at_rest = |bodies: &[Body]| {
-        Vec::from_iter(bodies.iter().filter(|it| stays(it.id)).map(|it| it.at_rest_under(rules)))
+    let opened = |bodies: &[Body]| {
+        Vec::from_iter(bodies.iter().filter(|it| stays(it.id)).map(|it| it.opened_under(earlier, rules)))
     };
-    let lots = ended.lots().iter().map(|(_, bodies)| at_rest(bodies)).filter(|it| !it.is_empty()).collect();
+    let lots = ended.lots().iter().map(|(_, bodies)| opened(bodies)).filter(|it| !it.is_empty()).collect();
     // The first rules let fans on the stage. They open where they stood, and are then eased off it.
     let venue = ended.world().venue().clone().with_stage_kept();
     let mut first = Genesis::full_checkpoint(tick, ended.world().digest(), venue, lots);
     let (last, keeps_memos) = (ended.world().tick(), rules >= Rules::Seventh as u32);
     let left_out = ended.world().bodies().iter().filter(|it| keeps_memos && !stays(it.id));
-    Arc::make_mut(&mut first.checkpoint).show = ended.show().after_skipping(last, tick.since(last), left_out);
+    Arc::make_mut(&mut first.checkpoint).show =
+        ended.show().after_skipping(rules, last, tick.since(last), left_out);
     first
 }
 
 #[cfg(test)]
 mod tests {
     use quayside_wire::PlayerId;
-    use quayside_world::{Digest, Place, RULES_VERSION, Venue};
+    use quayside_world::{Digest, Input, InputNumber, Intent, Place, RULES_VERSION, Venue};
 
     use super::*;
 
@@ -212,6 +218,18 @@ mod tests {
         for rules in [&[5, RULES_VERSION][..], &[RULES_VERSION; 3]] {
             assert_eq!(trail_after(rules), [7; 4], "through {rules:?}");
         }
+    }
+
+    #[test]
+    fn a_generation_opens_with_a_jump_under_way_and_one_of_the_seventh_rules_as_it_did() {
+        let mut body = Body::grown(BodyId(1), Place::from_metres(100.0, 100.0));
+        let (number, intent) = (InputNumber(1), Intent::default().and_jump().and_emote(3));
+        body.act(&[Input { body: body.id, number, intent }]);
+        let ended =
+            Replayer::new(&Genesis::full_checkpoint(Tick(300), Digest(1), Venue::plaza(), vec![vec![body]]));
+        let opened = |rules| first_state(&ended, Tick(600), [7, rules], |_| true).lots[0].1[0];
+        assert_eq!([RULES_VERSION, 7].map(opened), [body, body.at_rest()]);
+        assert_ne!(body, body.at_rest());
     }
 
     #[test]

@@ -91,7 +91,7 @@ struct Generation {
 }
 
 impl Generation {
-    /// Everyone stands still where they were, until their player is back. A body without a player is left out.
+    /// Everyone is where they were, and waits for their player. A body without a player is left out.
     fn after(
         ending: Ending,
         findings: Option<&Findings>,
@@ -113,9 +113,10 @@ impl Generation {
         let (world, tick) =
             (replayer.world(), Tick(horizon.next().0.next_multiple_of(HISTORY_CHECKPOINT_EVERY)));
         residents.move_to(tick, world, &replayer.show().state);
-        let full_checkpoint = derivation::first_state(&replayer, tick, RULES_VERSION, |body| {
-            residents.players.contains_key(&body)
-        });
+        let full_checkpoint =
+            derivation::first_state(&replayer, tick, [earlier.rules, RULES_VERSION], |body| {
+                residents.players.contains_key(&body)
+            });
 
         let first = if may_be_a_trial { StartId::of_a_trial } else { StartId }(getrandom::u64()?);
         let lineage =

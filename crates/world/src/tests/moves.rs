@@ -143,3 +143,18 @@ fn those_who_press_toward_a_point_form_one_island() {
         assert!(largest >= at_least, "{largest} of {count}");
     }
 }
+
+#[test]
+fn a_jump_a_shove_an_emote_and_speed_go_on_in_a_new_generation_and_only_a_surfer_keeps_an_intent() {
+    use crate::{BodyId, Input, InputNumber, Intent, Place, RULES_VERSION, Stance};
+    for stance in [Stance::Walk, Stance::Press, Stance::Surf] {
+        let mut body = crate::Body::grown(BodyId(1), Place::from_metres(5.0, 5.0));
+        let intent = Intent::new(stance, 7, 200).and_jump().and_shove().and_emote(3);
+        body.act(&[Input { body: body.id, number: InputNumber(1), intent }]);
+        let opened = body.opened_under(7, RULES_VERSION);
+        assert!(body.pose() != 0 && body.stride()[2] > 0);
+        assert_eq!(opened.meaning(InputNumber(1), intent), body, "more than the intent has changed");
+        assert_eq!((opened.intent().pace, opened.intent().is_active()), (0, stance == Stance::Surf));
+        assert_eq!([body.opened_under(7, 7), body.opened_under(5, RULES_VERSION)], [body.at_rest(); 2]);
+    }
+}

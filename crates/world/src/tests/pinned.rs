@@ -12,11 +12,12 @@ use crate::{
 
 /// Where each version of the rules takes the riot, and the building works. Whoever changes one of these, other than by
 /// changing its scene, has changed the rules: that takes a new version, beside the old.
-const PINNED: [(Rules, &str, &str); 4] = [
+const PINNED: [(Rules, &str, &str); 5] = [
     (Rules::Fourth, "7b9ca187e15c33e0", "98f5e6e018fc66f1"),
     (Rules::Fifth, "3c117d4209e1dade", "8b6b9c6a7f1f9a2a"),
     (Rules::Sixth, "3c117d4209e1dade", "5c084c86bba182fc"),
     (Rules::Seventh, "3c117d4209e1dade", "5c084c86bba182fc"),
+    (Rules::Eighth, "3c117d4209e1dade", "5c084c86bba182fc"),
 ];
 
 /// Plain scalar code, and each set of SIMD instructions that this processor has.

@@ -8,9 +8,6 @@ use serde::{Deserialize, Serialize};
 use super::watch::WORD_WITHIN;
 use super::{ASK_AGAIN_AFTER, Event, Line, Session};
 
-/// How long a plain join that is cancelled is given to be decided. One who gives up a place has the log end their session.
-const MAY_ENTER_FOR: Duration = Duration::from_millis(1_500);
-
 /// Where a player stands in the queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueuePlace {
@@ -35,6 +32,21 @@ pub struct Queueing {
     pub stub: Option<Stub>,
     /// The session no longer asks to come in, but only whether it has.
     pub is_given_up: bool,
+    /// The present gate has named a partner, and holds the join until that is reached. So many gates before it did so too.
+    pub is_held: bool,
+    pub held_before: u8,
+}
+
+impl Queueing {
+    /// Each gate holds a join for up to 5 s. After a few it is better to play with no partner than not at all.
+    pub fn asks_for_a_partner(&self) -> bool {
+        self.held_before < 3
+    }
+
+    /// The join has had an answer.
+    pub fn end_holds(&mut self) {
+        (self.is_held, self.held_before) = (false, 0);
+    }
 }
 
 impl Session {
@@ -56,7 +68,7 @@ impl Session {
     }
 
     /// Stops waiting or joining, for good. The venue may be letting the player in just now, so the session hangs up, and
-    /// resumes: it either leaves with the body, or is ended. A place in the queue is given up.
+    /// resumes: it either leaves with the body, or has the log end it, so that no hello which is still on its way can begin it.
     pub fn leave_queue(&mut self, now: Duration) {
         let is_wanted = self.queueing.is_wanted;
         self.leave(now);
@@ -64,7 +76,7 @@ impl Session {
         self.queueing = Queueing {
             is_wanted,
             must_hang_up: true,
-            away_until: if is_wanted { now } else { now + MAY_ENTER_FOR },
+            away_until: now,
             is_given_up: true,
             ..Queueing::default()
         };
@@ -79,6 +91,9 @@ impl Session {
         let (round_trip, again) = (self.round_trip(), now + standing.again());
         let was_called = self.queueing.is_called.replace(standing.is_called());
         self.queueing.stub = None;
+        if !standing.is_called() {
+            self.queueing.end_holds();
+        }
         self.watch.on_answer(now);
         if standing.again() >= HANG_UP_FROM {
             (self.line, self.queueing.must_hang_up, self.queueing.away_until) = (Line::None, true, again);
@@ -99,5 +114,42 @@ impl Session {
         if place.place > 0 && (self.queueing.place.replace(place) != Some(place) || was_called.is_none()) {
             tell(Event::Queued(place));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_wire::{Down, NO_BODY, Partner, Seat, SessionId, Up, envelopes};
+
+    use super::*;
+
+    /// Whether its first packet to another gate has such a message.
+    fn greets_with(session: &mut Session, is_one: impl Fn(&Up) -> bool) -> bool {
+        let (now, mut packet) = (Duration::from_secs(session.attempt.into()), Vec::new());
+        session.greet(now, now + WORD_WITHIN);
+        session.opened(now);
+        session.transmit(now, Seat(0), &mut packet);
+        envelopes(&packet).flatten().any(|it| Up::decode(it).is_ok_and(|message| is_one(&message)))
+    }
+
+    #[test]
+    fn a_newcomer_whom_three_gates_have_held_joins_at_the_next_with_no_partner() {
+        let mut session = Session::new("a ticket", SessionId(1));
+        let asks = [(); 4].map(|()| {
+            let asks = greets_with(&mut session, |it| matches!(it, Up::Roles(_)));
+            let (attempt, mut packet) = (session.attempt, Vec::new());
+            Down::Partner(Partner { attempt, serial: 1, gate: 0, address: "partner" })
+                .encode(Seat(0), &mut packet);
+            session.receive(Duration::from_secs(attempt.into()), &packet, |_| {}).unwrap();
+            asks
+        });
+        assert_eq!(asks, [true, true, true, false]);
+    }
+
+    #[test]
+    fn a_plain_join_that_is_cancelled_has_the_log_end_its_session() {
+        let mut session = Session::new("a ticket", SessionId(1));
+        session.leave_queue(Duration::ZERO);
+        assert!(greets_with(&mut session, |it| matches!(it, Up::Leave { body: NO_BODY })));
     }
 }

@@ -21,6 +21,8 @@ use super::reporters::{Reporters, Reports, Thread};
 use super::state::ShardState;
 
 const LAPSE_AFTER_TICKS: u64 = (LAPSE_AFTER.as_micros() / TICK.as_micros()) as u64;
+/// With the part of a tick that may have passed since the last seal.
+const WINDOW_TICKS: u64 = (INPUT_WINDOW.as_micros() / TICK.as_micros()) as u64 + 1;
 const MISSED_AFTER: Duration = Duration::from_secs(60);
 const FORGET_EVERY: Duration = Duration::from_secs(10);
 /// Far more than one shard can serve. A gate that makes up bodies can fill no more memory than this.
@@ -45,6 +47,8 @@ pub struct Liveness {
     heard: FxHashMap<BodyId, (PlayerId, Reports)>,
     /// Moving bodies whose players are silent, or nearly: the latest input of each, and since when this replica has seen it.
     quiet: FxHashMap<BodyId, (InputNumber, Time)>,
+    /// Moving bodies that have been taken over: the old session's last number, and the tick in which this leader learnt of that.
+    taken_over: FxHashMap<BodyId, (InputNumber, Tick)>,
     callers: FxHashMap<PlayerId, Reports>,
     reporters: Reporters,
     /// The latest, and the one before it.
@@ -167,6 +171,7 @@ impl Liveness {
         let may_be_named = listens && self.since.is_some_and(|since| now < since + NAMED_WITHIN);
         let (mut silent, mut has_doubts) = (Vec::new(), false);
         let were_quiet = std::mem::take(&mut self.quiet);
+        let were_taken_over = std::mem::take(&mut self.taken_over);
         let sealing = if is_behind { open.control_sealed } else { open.sealed }.next();
         for (body, account) in state.accounts.iter().filter(|(_, account)| account.active && !account.closed)
         {
@@ -176,7 +181,13 @@ impl Liveness {
             };
             let highest = account.answer_window.highest;
             if highest <= state.fence(body).last_input {
-                silent.extend(by_the_log());
+                // The old session may have been heard until now, and the oldest open tick began a window ago.
+                let noted = were_taken_over.get(&body).filter(|it| it.0 == highest).map(|it| it.1);
+                let present = noted.unwrap_or(open.sealed.next() + WINDOW_TICKS);
+                self.taken_over.insert(body, (highest, present));
+                silent.extend(
+                    by_the_log().map(|(body, tick)| (body, tick.max(present))).filter(|it| it.1 <= sealing),
+                );
                 continue;
             }
             let Some((player, seated)) = self.heard.get(&body) else {

@@ -545,3 +545,14 @@ fn an_input_that_is_made_in_an_outage_that_is_caught_up_with_acts_at_its_own_tim
         assert!(matches!(answer, Some(Answer::Accepted(_))) && delay.is_zero(), "{answer:?}, {delay:?}");
     }
 }
+
+#[test]
+fn a_takeover_ends_the_old_sessions_intent_soon_after_it_and_not_before() {
+    let (mut rig, body) = running_player();
+    rig.hear_for(seconds(3), ms(100), 0, body);
+    rig.take_over();
+    let welcomed = rig.witness.cluster_state().schedule.tick_at(rig.now);
+    rig.hear_for(seconds(2), ms(100), 0, body);
+    let lapses = rig.lapses();
+    assert!(lapses.len() == 1 && (welcomed..welcomed + 9).contains(&lapses[0]), "{lapses:?} for {welcomed}");
+}

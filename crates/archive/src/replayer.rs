@@ -92,6 +92,7 @@ impl Replayer {
             joins: &joins,
             leaves: &leaves,
             relocations: &tick_events.relocated(),
+            passes: &tick_events.passes,
             venue: tick_events.venue.as_ref(),
             inputs,
         };

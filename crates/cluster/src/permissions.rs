@@ -136,7 +136,12 @@ fn names_in(message: &Message) -> usize {
         Message::Heard(heard) => heard.bodies.len() + heard.callers.len(),
         Message::AskEndings(ask) => ask.sessions.len(),
         Message::SessionRequest(it) => {
-            it.joins.len() + it.resumes.len() + it.awaited.len() + it.leaves.len() + it.present.len()
+            it.joins.len()
+                + it.resumes.len()
+                + it.awaited.len()
+                + it.leaves.len()
+                + it.present.len()
+                + it.renewals.len()
         }
         _ => 0,
     }

@@ -3,7 +3,7 @@
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::packed::Packed;
 use quayside_cluster::protocol::tick_events::{Join, TickEvents};
-use quayside_world::{Body, BodyId, Bounds, Place, REACH, relocate_all, trim_to_halo};
+use quayside_world::{Body, BodyId, Bounds, Place, REACH, relocate_all, renew_all, trim_to_halo};
 
 use super::feed::is_among;
 
@@ -130,7 +130,7 @@ pub fn newcomers(lot: LotId, tick_events: &TickEvents) -> impl Iterator<Item = B
     tick_events.joins.iter().filter(move |join| join.lot == lot).map(|join| join.body)
 }
 
-/// Shows the leavers out, lets in those joiners that belong here, and relocates. `bodies` stays in order of id.
+/// Shows the leavers out, lets in those joiners that belong here, relocates, and renews passes. `bodies` stays in order of id.
 pub fn come_and_go(bodies: &mut Vec<Body>, tick_events: &TickEvents, belongs: impl Fn(&Join) -> bool) {
     if !tick_events.leaves.is_empty() {
         bodies.retain(|body| tick_events.leaves.binary_search_by_key(&body.id, |&(body, _)| body).is_err());
@@ -141,6 +141,7 @@ pub fn come_and_go(bodies: &mut Vec<Body>, tick_events: &TickEvents, belongs: im
         bodies.sort_by_key(|body| body.id);
     }
     relocate_all(bodies, tick_events.relocated());
+    renew_all(bodies, &tick_events.passes);
 }
 
 pub fn given(lot: LotId, tick_events: &TickEvents) -> Vec<BodyId> {

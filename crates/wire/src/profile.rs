@@ -10,7 +10,7 @@ use crate::LoginId;
 pub const MAX_NAME_BYTES: usize = 48;
 pub const MAX_LOOK_BYTES: usize = 64;
 
-/// It is logged with a body's join, and never changes while that body is in the venue.
+/// It is logged with a body's join, and only its passes change while that body is in the venue.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile {
     pub role: PlayerRole,

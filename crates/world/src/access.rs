@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Body, PlayerRole, Zone};
+use crate::{Body, BodyId, PlayerRole, Zone};
 
 const PASS_SHIFT: u8 = 4;
 
@@ -105,7 +105,7 @@ impl Body {
         Access::new(self.role(), Passes(self.memo().passes | self.ticket_passes().0))
     }
 
-    /// It has these for life. A show's rules neither see them nor take them away.
+    /// Those of its player's newest ticket. A show's rules neither see them nor take them away.
     #[inline]
     pub fn ticket_passes(&self) -> Passes {
         self.pocket.passes()
@@ -113,6 +113,15 @@ impl Body {
 
     pub fn with_passes(self, passes: Passes) -> Body {
         Body { pocket: self.pocket.with_passes(passes), ..self }
+    }
+}
+
+/// Gives those of `bodies`, which are by id, the passes of their renewed tickets.
+pub fn renew_all(bodies: &mut [Body], passes: &[(BodyId, Passes)]) {
+    for &(id, passes) in passes {
+        if let Ok(index) = bodies.binary_search_by_key(&id, |body| body.id) {
+            bodies[index] = bodies[index].with_passes(passes);
+        }
     }
 }
 
@@ -125,7 +134,7 @@ impl Zone {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{BodyId, Input, InputNumber, Intent, Memo, Place, relocate_all};
+    use crate::{Input, InputNumber, Intent, Memo, Place, relocate_all};
 
     #[test]
     fn a_tickets_passes_outlast_a_jump_the_rules_a_move_and_a_new_generation_and_change_nothing_else() {

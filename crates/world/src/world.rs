@@ -3,8 +3,8 @@
 use std::convert::Infallible;
 
 use crate::{
-    Body, BodyId, Digest, Ground, Input, Piece, Rules, Solver, StateSum, Tick, Touch, Venue, act_all,
-    relocate_all,
+    Body, BodyId, Digest, Ground, Input, Passes, Piece, Rules, Solver, StateSum, Tick, Touch, Venue, act_all,
+    relocate_all, renew_all,
 };
 
 /// All that the log says about one tick.
@@ -16,6 +16,8 @@ pub struct Events<'a> {
     pub leaves: &'a [BodyId],
     /// Bodies that a steward moves, each as if it joined where it is to go.
     pub relocations: &'a [Body],
+    /// Of renewed tickets.
+    pub passes: &'a [(BodyId, Passes)],
     /// If it changes: the venue of every later move. The terrain stays, whatever this has.
     pub venue: Option<&'a Venue>,
     /// Sorted.
@@ -141,7 +143,7 @@ impl Moved<'_> {
         whole.chain(self.pieces.unwrap_or_default().iter().flat_map(Piece::touches).copied())
     }
 
-    /// The second half of the tick: leaves, joins, relocations, a new venue, and then inputs. Gives the tick's digest.
+    /// The second half of the tick: leaves, joins, relocations, passes, a new venue, and then inputs. Gives the tick's digest.
     pub fn act(self, events: Events) -> Digest {
         let Ok(digest) = self.act_and(events, |_| Ok::<_, Infallible>(StateSum::default()));
         digest
@@ -162,6 +164,7 @@ impl Moved<'_> {
             world.admit(events.joins);
         }
         relocate_all(&mut world.bodies, events.relocations.iter().copied());
+        renew_all(&mut world.bodies, events.passes);
         if let Some(venue) = events.venue {
             world.ground = world.ground.rebuilt(venue, &mut world.bodies);
             world.venue = venue.on(&world.venue.terrain);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use quayside_wire::{Cue, Numbering, PlayerId, Profile, Schedule};
-use quayside_world::{Body, BodyId, Digest, MemberHash, Place, PlayerRole, Tick, Venue};
+use quayside_world::{Body, BodyId, Digest, MemberHash, Passes, Place, PlayerRole, Tick, Venue};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::assignment::Assignment;
@@ -67,6 +67,9 @@ pub struct TickEvents {
     pub memos: Option<Box<MemoEvents>>,
     #[serde(default)]
     pub rewards: Option<Box<RewardEvents>>,
+    /// The bodies whose tickets have been renewed with other passes, by id. They have these from this tick's end.
+    #[serde(default)]
+    pub passes: Vec<(BodyId, Passes)>,
 }
 
 impl TickEvents {

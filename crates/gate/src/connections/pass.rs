@@ -1,9 +1,10 @@
 //! What a seat keeps of the last good ticket that it has shown.
 
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use quayside_wire::{LoginId, MayFind, Numbering, PlayerId, Ticket, TicketKey, Time};
-use quayside_world::PlayerRole;
+use quayside_world::{Passes, PlayerRole};
 use rustc_hash::FxBuildHasher;
 
 #[derive(Clone, Debug)]
@@ -13,6 +14,10 @@ pub struct Pass {
     pub expires: Time,
     /// The seat ends when the venue drops this key.
     pub signer: TicketKey,
+    pub passes: Passes,
+    pub reward: u32,
+    /// If it has either of those. The control group takes no gate's word for them.
+    pub token: Option<Arc<str>>,
     beside: Option<LoginId>,
     may_find: MayFind,
     /// Of the last ticket that was checked for this seat, which so need not be checked again.
@@ -21,7 +26,11 @@ pub struct Pass {
 
 impl Pass {
     pub fn new(token: &str, ticket: &Ticket, signer: TicketKey) -> Pass {
+        let (passes, reward) = (ticket.profile.passes, ticket.profile.reward);
         Pass {
+            passes,
+            reward,
+            token: (passes != Passes::default() || reward != 0).then(|| Ticket::clip(token).into()),
             player: ticket.player,
             role: ticket.profile.role,
             expires: ticket.expires,

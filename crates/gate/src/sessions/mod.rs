@@ -10,6 +10,7 @@ mod early_hellos;
 mod fair_queue;
 mod first_hellos;
 mod pending;
+mod renewals;
 mod requests;
 mod retired;
 mod spectators;
@@ -298,6 +299,9 @@ impl Sessions {
         for (session, came) in session_reply.noted {
             self.pending.first_hellos.forget_unless_before(session, came);
         }
+        for (session, shown) in session_reply.renewed {
+            self.pending.renewals.hear_answer(session, shown);
+        }
         for (body, session) in session_reply.surplus {
             if let Some(SeatAttempt { outlet, seat, .. }) = connections.players.seat_of(session, body) {
                 connections.displace(outlet, seat);
@@ -312,6 +316,7 @@ impl Sessions {
             if self.bans.has(admitted.session.player) {
                 continue;
             }
+            self.pending.compare_ticket(context.now, &admitted, connections);
             let Some((caller, purpose, role)) = self.pending.take_joining(admitted.session, connections)
             else {
                 continue;
@@ -424,6 +429,8 @@ impl Sessions {
         context: &Context,
         connections: &mut Connections,
     ) -> bool {
+        let held = connections.entry(caller.outlet.connection, caller.seat).and_then(|it| it.pass.as_deref());
+        let had_passes = held.is_some_and(|it| it.passes != Default::default());
         let (SeatAttempt { outlet, seat, attempt, .. }, players) = (caller, &mut connections.players);
         let player = players.slot_at(outlet.connection, seat).and_then(|slot| players.at(slot));
         let player = player.filter(|player| player.session.id == hello.session);
@@ -445,6 +452,10 @@ impl Sessions {
             }
             _ => return false,
         };
+        // The former gate may have died before it told of this ticket.
+        if pass.token.is_some() || had_passes {
+            self.pending.renewals.note(context.now, player.session, &pass);
+        }
         // It goes on where the former gate says that it has got to, which is not believed of ticks that are yet to be final.
         // The last of those may still be on their way when the player hangs up on that gate, so they are sent again.
         // Under a low budget they may not even have left: the player was waiting for a frame of several.

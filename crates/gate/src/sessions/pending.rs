@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use quayside_cluster::protocol::address::{Group, ReplicaId};
 use quayside_cluster::protocol::ids::SessionKey;
-use quayside_cluster::protocol::message::{JoinRequest, SessionRequest, WaitRequest};
+use quayside_cluster::protocol::message::{Admitted, JoinRequest, SessionRequest, WaitRequest};
 use quayside_cluster::token_bucket::TokenBucket;
 use quayside_cluster::{Address, Layout};
 use quayside_wire::{
@@ -23,6 +23,7 @@ use super::doubts::Doubts;
 use super::early_hellos::EarlyHellos;
 use super::fair_queue::FairQueue;
 use super::first_hellos::FirstHellos;
+use super::renewals::Renewals;
 use super::requests::SESSION_REQUEST_EVERY;
 use super::standby::{DRAINING, say_ready};
 use super::waiter::Waiter;
@@ -156,6 +157,7 @@ pub struct PendingSessions {
     pub doubts: Doubts,
     pub early_hellos: EarlyHellos,
     pub first_hellos: FirstHellos,
+    pub renewals: Renewals,
     /// A few for each player, or a ticket would be good for any amount of memory (P11). With only one, two tabs whose
     /// gates are each other's partners would keep each other out.
     joining: BTreeMap<SessionKey, Joining>,
@@ -181,6 +183,7 @@ impl PendingSessions {
             doubts: Doubts::default(),
             early_hellos: EarlyHellos::default(),
             first_hellos: FirstHellos::default(),
+            renewals: Renewals::default(),
             joining: BTreeMap::new(),
             resting: BTreeMap::new(),
             leaving: BTreeMap::new(),
@@ -208,7 +211,7 @@ impl PendingSessions {
     pub fn next_wake(&self) -> Time {
         let is_all_checked = self.unchecked.is_empty() && self.early_hellos.is_empty();
         let check = if is_all_checked { Time::NEVER } else { self.next_check };
-        check.min(self.next_request())
+        check.min(self.next_request()).min(self.renewals.next_wake())
     }
 
     fn next_request(&self) -> Time {
@@ -242,11 +245,38 @@ impl PendingSessions {
         connections: &mut Connections,
     ) {
         let held = connections.entry(connection, seat).and_then(|it| it.pass.as_deref());
-        if let Some(player) = held.filter(|it| !it.has_seen(token)).map(|it| it.player)
+        let held = held.filter(|it| !it.has_seen(token)).map(|it| (it.player, (it.passes, it.reward)));
+        if let Some((player, had)) = held
             && connections.holders.show_again(now, player, connection)
             && let Some(Ok(new)) = self.check_at_once(now, token)
         {
+            let players = &mut connections.players;
+            let seated = players.slot_at(connection, seat).and_then(|slot| players.at(slot));
+            let seated = seated.filter(|it| it.role != PlayerRole::Spectator && new.allows(it.role));
+            if let Some(seated) = seated.filter(|_| new.player == player && had != (new.passes, new.reward)) {
+                self.renewals.note(now, seated.session, &new);
+            }
             connections.renew(connection, seat, new);
+        }
+    }
+
+    /// The log has admitted this session, perhaps long ago and by another ticket than its seat has now.
+    pub fn compare_ticket(&mut self, now: Time, admitted: &Admitted, connections: &mut Connections) {
+        let session = admitted.session;
+        let joining = self.joining.get(&session).or(self.resting.get(&session));
+        let Some(joining) = joining.filter(|it| connections.is_waiting(it.caller)) else { return };
+        let entry = connections.entry(joining.caller.outlet.connection, joining.caller.seat);
+        let Some(pass) = entry.and_then(|it| it.pass.as_deref()).filter(|it| it.allows(admitted.role)) else {
+            return;
+        };
+        // Their own gate tells of a partner's, and the log has read the one with which they have just joined.
+        let is_known = matches!(joining.purpose, Purpose::Partner { .. })
+            || (joining.shows_ticket()
+                && joining.asked.is_some()
+                && pass.token.as_ref() == Some(&joining.ticket));
+        let differs = pass.passes != admitted.passes || (pass.reward != 0 && !is_known);
+        if differs && admitted.role != PlayerRole::Spectator {
+            self.renewals.note(now, session, pass);
         }
     }
 
@@ -342,9 +372,8 @@ impl PendingSessions {
             ticket.beside.filter(|_| purpose == Purpose::Join).map(|it| (it, now + LOOK_FOR_A_FRIEND));
         // A spectator takes no room that the queue waits for.
         let entry = connections.entry(caller.outlet.connection, caller.seat);
-        let gives_up = entry.as_ref().is_some_and(|it| it.gives_up)
-            && matches!(purpose, Purpose::Resume { .. })
-            && ticket.profile.role != PlayerRole::Spectator;
+        let gives_up =
+            entry.as_ref().is_some_and(|it| it.gives_up) && matches!(purpose, Purpose::Resume { .. });
         let waiter =
             entry.filter(|_| hello.waits && ticket.profile.role != PlayerRole::Spectator).map(|entry| {
                 entry.waiter = Some(ticket.player);
@@ -578,6 +607,7 @@ impl PendingSessions {
         snapshots: &Snapshots,
         out: &mut Out,
     ) {
+        self.renewals.tell(now, self.layout, out);
         if now < self.next_request() {
             return;
         }

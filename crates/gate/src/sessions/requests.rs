@@ -40,13 +40,14 @@ impl SessionRequests {
             leaves,
             hung_up,
             present,
+            renewals,
             thread: _,
             want_grants,
             home_shards,
         } = &mut request;
         let named = joins.len() + resumes.len() + awaited.len() + leaves.len() + hung_up.len();
         // A roll is one thread's, and names nobody else.
-        if named == 0 || named > MOST_GATHERED || !present.is_empty() {
+        if named == 0 || named > MOST_GATHERED || !present.is_empty() || !renewals.is_empty() {
             return out.send(to, request);
         }
         let all = self.gathered.entry((to, *crowded)).or_default();

@@ -405,3 +405,43 @@ fn a_partner_goes_on_covering_one_who_has_to_renew_their_ticket_and_welcomes_onl
     rig.run(ms(50));
     assert!(is_let_in(&rig, 2)[0]);
 }
+
+#[test]
+fn the_log_is_told_in_order_of_each_ticket_that_changes_a_sessions_passes_or_has_a_reward() {
+    let issue = |bits, reward, expires| {
+        let profile = quayside_wire::Profile {
+            passes: quayside_world::Passes::from_bits(bits),
+            reward,
+            ..Default::default()
+        };
+        let ticket =
+            Ticket { profile, ..Ticket::new(PlayerId(2), Area::Anywhere, Time::NEVER - ms(expires)) };
+        TicketIssuer::from_secret([OLD; 32]).issue(&ticket)
+    };
+    let tickets = [issue(0, 5, 0), issue(1, 0, 0), issue(0, 0, 0), issue(0, 0, 9000)];
+    let (mut rig, purpose) = (small_venue(), Purpose::Resume { last_input: InputNumber(0) });
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(2), Carrier::Datagrams);
+    for ticket in &tickets {
+        rig.say(
+            2,
+            Seat(0),
+            Up::Hello { version: VERSION, attempt: 1, session: SessionId(0), purpose, ticket },
+        );
+        rig.run(ms(500));
+    }
+    let told = [(); 4].map(|()| {
+        rig.to_log = Some(Vec::new());
+        rig.run(ms(500));
+        let (replica, renewal) = rig.to_log.take()?.into_iter().find_map(|(to, message)| match message {
+            Message::SessionRequest(mut request) => Some((to, request.renewals.pop()?)),
+            _ => None,
+        })?;
+        rig.tell(
+            replica,
+            SessionReply { renewed: vec![(renewal.session, renewal.shown)], ..Default::default() }.into(),
+        );
+        rig.run(ms(50));
+        Some(renewal.ticket.map(|it| it.to_string()))
+    });
+    assert_eq!(told, [Some(Some(tickets[0].clone())), Some(Some(tickets[1].clone())), Some(None), None]);
+}

@@ -544,6 +544,7 @@ impl Rig {
                         since,
                         last_input,
                         role,
+                        passes: Default::default(),
                         follows_a_restore: false,
                     }),
                     None => session_reply.ended.push((session, SessionEnd::TurnedAway(Turnaway::Closed))),
@@ -561,6 +562,7 @@ impl Rig {
                         since: self.since,
                         last_input,
                         role: self.crowd.role_of(body),
+                        passes: Default::default(),
                         follows_a_restore: self.is_restored,
                     });
                 }

@@ -11,7 +11,7 @@ use quayside_cluster::timeouts::JOIN_BELIEVED_FOR;
 use quayside_wire::{Area, BadTicket, PlayerId, Profile, SessionId, Ticket, TicketChecker, Time};
 use quayside_world::{Place, PlayerRole};
 
-use super::ticket_checks::{TicketChecks, Unchecked};
+use super::ticket_checks::{CHECKS_IN_A_JOB, TicketChecks, Unchecked};
 
 const MOST_WAITING: usize = 1 << 16;
 /// Each gate meters a ticket by itself, so one that is shown at all of them could fill the queue.
@@ -20,13 +20,9 @@ const MOST_OF_ONE_PLAYER: usize = 4;
 const MOST_UNCHECKED_OF_A_GATE: usize = 2048;
 /// Many gates share so many. They are all looked through in one turn, which must not be taken for the leader's death.
 const MOST_UNCHECKED: usize = 1 << 15;
-/// A gate may think that a ticket has begun a moment before the leader does.
-const CLOCKS_DIFFER_BY: Duration = Duration::from_millis(500);
 /// In one tick. Any number may be waiting for room, and each takes most of a microsecond to put off again.
 const MOST_OFFERED: usize = 4096;
 const EXPIRE_EVERY: Duration = Duration::from_secs(1);
-/// About 3 ms of the worker's time.
-const CHECKS_IN_A_JOB: usize = 64;
 
 /// One who is called says hello ten times a second. A body that was made long after the last would appear for nobody (P6).
 const READY_FOR: Duration = Duration::from_secs(1);
@@ -219,9 +215,7 @@ impl JoinQueue {
             requests.extend(has_room_for(session, &self.joiners, MOST_WAITING).then_some(unchecked));
         }
         self.awaits_checks = !requests.is_empty();
-        // A ticket may have expired since its gate read it.
-        let span = now - JOIN_BELIEVED_FOR..=now + CLOCKS_DIFFER_BY;
-        self.awaits_checks.then(|| TicketChecks::new(tickets.clone(), span, requests))
+        self.awaits_checks.then(|| TicketChecks::new(tickets.clone(), now, requests))
     }
 
     /// Returns the bad tickets' sessions, each with the gate that showed it.

@@ -24,6 +24,7 @@ mod queue;
 mod quorum_read;
 mod receipts;
 mod registers;
+mod renewals;
 mod rewards;
 mod rules_cues;
 mod seats;

@@ -1,88 +1,162 @@
-//! Finds the bodies whose players have been gone for long. A gate that is cut off from the control group may still be
-//! serving them, so such a body is removed only if its shard has not heard from its player either.
+//! Finds the bodies and spectators whose players have been gone for long. A gate that is cut off from the control group may
+//! still be serving them, so such a body is removed only if its shard has not heard from its player either.
+//!
+//! Absence is counted in seals that were made while gates were speaking, so no outage counts as absence. Only the leader
+//! hears who is there. It logs who is not, so that its successor goes on counting.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use quayside_cluster::timeouts::{GATES_SILENT_TICKS, SHOWN_OUT_TICKS};
+use quayside_cluster::timeouts::{GATES_SILENT_TICKS, ROLL_EVERY_SWEEPS, SHOWN_OUT_TICKS};
 use quayside_wire::PlayerId;
-use quayside_world::BodyId;
+use quayside_world::{BodyId, TICKS_PER_SECOND};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::state::ControlState;
 
-/// Bodies looked at in each tick. A full house takes five seconds.
+/// Bodies looked at in each tick, and spectators. A full house takes five seconds.
 const SWEEP: usize = 256;
+/// Whoever is there is named within so long, even if one roll is lost.
+const NAMED_WITHIN: u64 = (2 * ROLL_EVERY_SWEEPS + 1) * TICKS_PER_SECOND;
 
-/// Only a leader has one, and it begins with everyone present. Absence is counted in seals that this
-/// leader made while gates were speaking, so no outage counts as absence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Absentee {
+    Body(BodyId),
+    Spectator(PlayerId),
+}
+
+/// What one entry adds to the [`Absences`].
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct AbsenceNews {
+    /// Its seal counts as absence.
+    counts: bool,
+    /// For how many seals each has been away, or none if they are back.
+    changes: BTreeMap<Absentee, Option<u64>>,
+}
+
+/// Those whom no gate has named for a while, as it is logged.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Absences {
+    clock: u64,
+    since: BTreeMap<Absentee, u64>,
+}
+
+impl Absences {
+    pub fn follow(&mut self, news: &AbsenceNews) {
+        self.clock += u64::from(news.counts);
+        for (&who, away) in &news.changes {
+            match away {
+                Some(away) => _ = self.since.insert(who, self.clock.saturating_sub(*away)),
+                None => self.forget(who),
+            }
+        }
+    }
+
+    pub fn forget(&mut self, who: Absentee) {
+        self.since.remove(&who);
+    }
+
+    /// For a new generation, which leaves out those that were leaving.
+    pub fn keep_bodies(&mut self, stays: impl Fn(BodyId) -> bool) {
+        self.since.retain(|who, _| !matches!(*who, Absentee::Body(body) if !stays(body)));
+    }
+}
+
+/// Only a leader has one.
 #[derive(Debug, Default)]
 pub struct Presence {
+    /// The seals that this leader has counted.
     clock: u64,
-    gate_spoke: u64,
-    named: FxHashMap<BodyId, u64>,
+    gate_spoke: Option<u64>,
+    /// When this leader last heard each named. Of any other the log tells.
+    named: FxHashMap<Absentee, u64>,
+    /// They have been named, and the log may have them as absent.
+    back: BTreeSet<Absentee>,
+    news: AbsenceNews,
     sweep_from: BodyId,
     /// Those that their shards are being asked about, and those that the shards have missed too.
     pub missed: BTreeSet<BodyId>,
     absent: BTreeSet<BodyId>,
-    spectators_named: FxHashMap<PlayerId, u64>,
     spectators_from: Option<PlayerId>,
 }
 
 impl Presence {
     pub fn hear_a_gate(&mut self) {
-        self.gate_spoke = self.clock;
+        self.gate_spoke = Some(self.clock);
     }
 
-    pub fn name(&mut self, body: BodyId) {
-        self.named.entry(body).and_modify(|named| *named = self.clock);
-        self.missed.remove(&body);
-        self.absent.remove(&body);
+    pub fn name(&mut self, who: Absentee) {
+        if self.named.insert(who, self.clock).is_none_or(|named| self.clock - named > NAMED_WITHIN) {
+            self.back.insert(who);
+        }
+        if let Absentee::Body(body) = who {
+            self.missed.remove(&body);
+            self.absent.remove(&body);
+        }
     }
 
-    pub fn name_spectator(&mut self, player: PlayerId) {
-        self.spectators_named.insert(player, self.clock);
+    /// Whether they are to be shown out. The log is told of one who has been away for less long.
+    fn has_long_gone(&mut self, who: Absentee, state: &ControlState) -> bool {
+        let logged = state.absences.since.get(&who).map(|since| state.absences.clock - since);
+        let away = match logged.filter(|_| !self.named.contains_key(&who)) {
+            // They may be back, and their gate's roll on its way.
+            Some(away) => return away > SHOWN_OUT_TICKS && self.clock > NAMED_WITHIN,
+            None => self.clock - *self.named.entry(who).or_insert(self.clock),
+        };
+        if away > NAMED_WITHIN && logged.is_none() {
+            self.news.changes.insert(who, Some(away));
+        }
+        away > SHOWN_OUT_TICKS
     }
 
     /// Returns some of the spectators who are to be shown out. No shard hears of those.
     pub fn sweep_spectators(&mut self, state: &ControlState) -> Vec<PlayerId> {
         let mut players =
             state.spectators.from(self.spectators_from.unwrap_or(PlayerId(0))).map(|session| session.player);
-        let is_absent = |player: &PlayerId| {
-            self.clock - *self.spectators_named.entry(*player).or_insert(self.clock) > SHOWN_OUT_TICKS
-        };
-        let absent = players.by_ref().take(SWEEP).filter(is_absent).collect();
+        let swept = players.by_ref().take(SWEEP);
+        let absent = swept.filter(|&player| self.has_long_gone(Absentee::Spectator(player), state)).collect();
         self.spectators_from = players.next();
-        if self.spectators_from.is_none() {
-            self.spectators_named.retain(|&player, _| state.spectators.since(player).is_some());
-        }
         absent
     }
 
     pub fn hear_shard(&mut self, body: BodyId, missed_too: bool) {
-        if !missed_too {
-            self.name(body);
+        if !missed_too && (self.missed.contains(&body) || self.absent.contains(&body)) {
+            self.name(Absentee::Body(body));
         } else if self.missed.remove(&body) {
             self.absent.insert(body);
         }
     }
 
-    pub fn forget(&mut self, body: BodyId) {
-        self.named.remove(&body);
-        self.missed.remove(&body);
+    /// They have gone for good.
+    pub fn forget(&mut self, who: Absentee) {
+        self.named.remove(&who);
+        if let Absentee::Body(body) = who {
+            self.missed.remove(&body);
+        }
     }
 
     /// Counts one seal, and returns the bodies that are to be shown out.
     pub fn sweep(&mut self, state: &ControlState) -> BTreeSet<BodyId> {
-        if self.clock - self.gate_spoke >= GATES_SILENT_TICKS {
+        self.news.counts = self.gate_spoke.is_some_and(|spoke| self.clock - spoke < GATES_SILENT_TICKS);
+        if !self.news.counts {
             return BTreeSet::new();
         }
         self.clock += 1;
         let mut bodies = state.members.range(self.sweep_from..).map(|(&body, _)| body);
-        let is_absent =
-            |body: &BodyId| self.clock - *self.named.entry(*body).or_insert(self.clock) > SHOWN_OUT_TICKS;
-        let staying = bodies.by_ref().take(SWEEP).filter(|body| !state.leaving.contains(body));
-        self.missed.extend(staying.filter(is_absent));
+        for body in bodies.by_ref().take(SWEEP).filter(|body| !state.leaving.contains(body)) {
+            if self.has_long_gone(Absentee::Body(body), state) {
+                self.missed.insert(body);
+            }
+        }
         self.sweep_from = bodies.next().unwrap_or_default();
         std::mem::take(&mut self.absent)
+    }
+
+    /// For the next entry, after both sweeps.
+    pub fn take_news(&mut self, state: &ControlState) -> AbsenceNews {
+        let back =
+            std::mem::take(&mut self.back).into_iter().filter(|it| state.absences.since.contains_key(it));
+        self.news.changes.extend(back.map(|who| (who, None)));
+        std::mem::take(&mut self.news)
     }
 }

@@ -37,7 +37,16 @@ impl Spectators {
     pub fn admitted(&self, session: SessionKey) -> Option<Admitted> {
         let since = self.since(session.player).filter(|_| self.has(session))?;
         let (epoch, last_input, role) = (Epoch(0), InputNumber(0), PlayerRole::Spectator);
-        Some(Admitted { session, body: NO_BODY, epoch, since, last_input, role, follows_a_restore: false })
+        Some(Admitted {
+            session,
+            body: NO_BODY,
+            epoch,
+            since,
+            last_input,
+            role,
+            passes: Default::default(),
+            follows_a_restore: false,
+        })
     }
 
     /// In the order of their numbers.

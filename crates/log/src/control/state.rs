@@ -21,8 +21,8 @@ use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_cluster::timeouts::JOIN_BELIEVED_FOR;
 use quayside_wire::{CueRefusal, NO_BODY, Numbering, PlayerId, Profile, SessionId, Time, Turnaway};
 use quayside_world::{
-    Access, BodyId, Bounds, Digest, Ground, InputNumber, MemberHash, Place, PlayerRole, TICKS_PER_SECOND,
-    Tick,
+    Access, BodyId, Bounds, Digest, Ground, InputNumber, MemberHash, Passes, Place, PlayerRole,
+    TICKS_PER_SECOND, Tick,
 };
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,7 @@ use super::Secret;
 use super::bans::Bans;
 use super::known_keys::KnownKeys;
 use super::memos::Memos;
+use super::presence::{AbsenceNews, Absences, Absentee};
 use super::queue::{QueueEntry, Waitlist};
 use super::rules_cues::Giver;
 use super::sessions::PastSessions;
@@ -83,6 +84,8 @@ pub struct ControlEntry {
     /// Places in the queue that are given, changed or taken away, before the tick events.
     #[serde(default)]
     pub queue: Vec<(PlayerId, Option<QueueEntry>)>,
+    #[serde(default)]
+    pub absences: AbsenceNews,
     /// Its calls must get the answers that they had: cues were dated otherwise, and moves refused otherwise.
     pub precedes_format_6: bool,
 }
@@ -107,6 +110,7 @@ impl ControlEntry {
             spectators,
             queue,
             cursors: _,
+            absences: _,
             proposals: _,
             start: _,
             secret: _,
@@ -237,6 +241,8 @@ pub struct ControlState {
     pub waitlist: Waitlist,
     #[serde(default)]
     pub memos: Memos,
+    #[serde(default)]
+    pub absences: Absences,
 }
 
 impl ControlState {
@@ -283,7 +289,13 @@ impl ControlState {
     pub fn admitted(&self, body: BodyId, last_input: InputNumber) -> Admitted {
         let Member { session, epoch, since, .. } = self.members[&body];
         let follows_a_restore = body <= self.restored_through && epoch == Epoch(1);
-        Admitted { session, body, epoch, since, last_input, role: self.role_of(body), follows_a_restore }
+        let (role, passes) = (self.role_of(body), self.passes_of(body));
+        Admitted { session, body, epoch, since, last_input, role, passes, follows_a_restore }
+    }
+
+    /// By its newest ticket.
+    pub fn passes_of(&self, body: BodyId) -> Passes {
+        self.profiles.get(&body).map(|profile| profile.passes).unwrap_or_default()
     }
 
     pub fn role_of(&self, body: BodyId) -> PlayerRole {
@@ -320,6 +332,7 @@ impl ControlState {
 
     pub fn apply_noting_seals(&mut self, control_entry: &ControlEntry, mut note: impl FnMut(&ControlState)) {
         control_entry.queue.iter().for_each(|&(player, entry)| self.waitlist.set(player, entry));
+        self.absences.follow(&control_entry.absences);
         for tick_events in &control_entry.tick_events {
             self.seal(tick_events, &control_entry.sessions);
             note(self);
@@ -370,6 +383,7 @@ impl ControlState {
 
     /// Ends the player's session as a spectator, if they have one.
     pub(super) fn stop_watching(&mut self, player: PlayerId, departure: Departure) {
+        self.absences.forget(Absentee::Spectator(player));
         if let Some((session, end)) = self.spectators.end(player).zip(departure.end(NO_BODY, Epoch(0))) {
             self.end_session(session, end);
         }
@@ -465,11 +479,12 @@ impl ControlState {
             self.waitlist.set(session.player, None);
             self.past.charge_for(tick_events.tick, session.player, join.body);
         }
-        self.profiles.extend(tick_events.profiles.iter().cloned());
+        follow_profiles(&mut self.profiles, tick_events);
         for (body, _) in &tick_events.leaves {
             assert!(self.leaving.remove(body), "a body goes only after its leaving is logged");
             let member = self.members.remove(body).expect("only members leave");
             self.bodies.remove(&member.session.player);
+            self.absences.forget(Absentee::Body(*body));
             self.memos.note_leaving(*body, member.session.player, self.profiles.remove(body).as_ref());
             self.by_public_number.remove(&self.public_number(member.session.player));
         }
@@ -622,6 +637,11 @@ impl ControlState {
         change(cluster_state);
         cluster_state.version += 1;
     }
+}
+
+pub(super) fn follow_profiles(profiles: &mut BTreeMap<BodyId, Profile>, tick_events: &TickEvents) {
+    profiles.extend(tick_events.profiles.iter().cloned());
+    tick_events.passes.iter().for_each(|&(body, passes)| profiles.entry(body).or_default().passes = passes);
 }
 
 fn opening(tick_events: &TickEvents) -> ClusterState {

@@ -25,7 +25,7 @@ use super::bans::Bans;
 use super::known_keys::KnownKeys;
 use super::memos::Memos;
 use super::staff::{REMEMBERED_FOR_SEALS, Staff};
-use super::state::{ControlState, Member, PendingChanges};
+use super::state::{ControlState, Member, PendingChanges, follow_profiles};
 
 /// More than the cluster state could ever change in a tick. Clients believe the terms with the highest version, so a
 /// generation's versions start above all that came before, also those that a restore knows nothing of.
@@ -78,7 +78,7 @@ impl Residents {
     pub fn follow(&mut self, tick_events: &TickEvents) {
         let joined = tick_events.joins.iter().map(|join| join.body);
         self.players.extend(joined.zip(tick_events.players.iter().copied()));
-        self.profiles.extend(tick_events.profiles.iter().cloned());
+        follow_profiles(&mut self.profiles, tick_events);
         self.last_body = tick_events.joins.last().map_or(self.last_body, |join| join.body);
         tick_events.leaves.iter().for_each(|(body, _)| self.part_with(body));
         self.memos.follow(tick_events, self.last_body);
@@ -205,6 +205,7 @@ impl ControlState {
             places_of_performers: _,
             successors: _,
             restored_through: _,
+            absences: _,
             // These follow from the rest, or from the bodies.
             bodies: _,
             by_public_number: _,
@@ -294,6 +295,7 @@ impl ControlState {
             staff,
             bans,
             cursors,
+            mut absences,
             // The residents have these, without those who were leaving.
             profiles: _,
             leaving: _,
@@ -324,6 +326,7 @@ impl ControlState {
         });
 
         waitlist.rate = queue_rate;
+        absences.keep_bodies(|body| players.contains_key(&body));
         past.skip(tick.since(sealed));
         let member = |body: BodyId, lot: LotId| {
             let session = SessionKey { player: players[&body], id: SessionId(lineage.cluster.0) };
@@ -381,6 +384,7 @@ impl ControlState {
             secret: None,
             cursors,
             memos,
+            absences,
         }
     }
 }

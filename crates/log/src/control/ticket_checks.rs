@@ -1,10 +1,17 @@
 //! Tickets are checked off the sealing thread, as a signature takes about 50 microseconds and a rush brings thousands a second.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::message::JoinRequest;
+use quayside_cluster::timeouts::JOIN_BELIEVED_FOR;
 use quayside_wire::{BadTicket, Ticket, TicketChecker, Time};
+
+/// About 3 ms of the worker's time.
+pub const CHECKS_IN_A_JOB: usize = 64;
+/// A gate may think that a ticket has begun a moment before the leader does.
+const CLOCKS_DIFFER_BY: Duration = Duration::from_millis(500);
 
 /// A request whose ticket has yet to be checked. It is only its gate's word, so it bears on no other gate's requests.
 #[derive(Debug)]
@@ -25,7 +32,9 @@ pub struct TicketChecks {
 }
 
 impl TicketChecks {
-    pub(super) fn new(checker: TicketChecker, span: RangeInclusive<Time>, requests: Vec<Unchecked>) -> Self {
+    pub(super) fn new(checker: TicketChecker, now: Time, requests: Vec<Unchecked>) -> Self {
+        // A ticket may have expired since its gate read it.
+        let span = now - JOIN_BELIEVED_FOR..=now + CLOCKS_DIFFER_BY;
         TicketChecks { checker, span, requests, verdicts: Vec::new() }
     }
 

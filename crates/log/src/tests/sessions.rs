@@ -1068,3 +1068,60 @@ fn a_performer_beyond_the_capacity_keeps_no_place_as_a_fan_by_way_of_another_per
     let end = rig.join_again(as_fan, &ticket(&issuer(), player), rig.now);
     assert_eq!(end, Some(SessionEnd::TurnedAway(Turnaway::Full)));
 }
+
+#[test]
+fn the_absent_go_after_about_90_s_though_the_lead_keeps_moving_and_one_who_was_back_meanwhile_stays() {
+    let mut rig = Rig::new(1, 1, 3, 9);
+    rig.witness.chatter = 0.0;
+    let mut rig = rig.with_players(3);
+    let [goes, returns] = [1, 2].map(|player| rig.witness.admitted(player));
+    for admitted in [goes, returns] {
+        rig.witness.sessions.remove(&admitted.session.player);
+        rig.witness.players.insert(admitted.session.player, Player::Away(admitted.body));
+    }
+    assert_eq!(rig.watch(spectator(1)), None);
+    for nth in 1..=5 {
+        rig.run_for(seconds(20));
+        assert!(nth == 5 || rig.witness.history.left.is_empty());
+        if nth == 3 {
+            assert_eq!(rig.resume(returns.session), Ok(()));
+        }
+        let leader = rig.leader(Group::Control).unwrap();
+        rig.kill(leader);
+        rig.run_for(seconds(1));
+        rig.start(leader);
+    }
+    assert_eq!(Vec::from_iter(rig.witness.history.left.keys().copied()), [goes.body]);
+    assert_eq!(rig.resume(spectator(1)), Err(SessionEnd::ShownOut(NO_BODY, Epoch(0))));
+}
+
+#[test]
+fn the_newest_ticket_that_a_session_shows_decides_its_passes_and_each_claims_its_reward() {
+    use quayside_cluster::protocol::message::Renewal;
+    let (mut rig, fan) = quiet_venue(9);
+    let (session, began) = (fan.session, rig.now);
+    let mut renew = |issuer: Option<TicketIssuer>, bits, reward, shown_ms| {
+        let profile =
+            Profile { passes: quayside_world::Passes::from_bits(bits), reward, ..Profile::default() };
+        let ticket = Ticket { profile, ..Ticket::new(PLAYER, Area::Anywhere, Time::NEVER) };
+        let renewal = Renewal {
+            session,
+            shown: began + ms(shown_ms),
+            ticket: issuer.map(|it| it.issue(&ticket).into()),
+        };
+        let (known, shown) = (rig.witness.history.tick_events.len(), renewal.shown);
+        rig.witness.overheard = Some(Vec::new());
+        rig.witness.session_request(SessionRequest { renewals: vec![renewal], ..SessionRequest::default() });
+        rig.run_for(seconds(1));
+        let is_answered =
+            |it: &Message| matches!(it, Message::SessionReply(it) if it.renewed == [(session, shown)]);
+        assert!(rig.witness.overheard.iter().flatten().any(is_answered));
+        let ticks = || rig.witness.history.tick_events[known..].iter();
+        let claims = ticks().flat_map(|it| &it.rewards).flat_map(|it| &it.claims).map(|it| it.1);
+        (ticks().flat_map(|it| &it.passes).map(|it| it.1.bits()).next(), claims.sum::<u32>())
+    };
+    assert_eq!(renew(Some(TicketIssuer::from_secret([8; 32])), 1, 5, 0), (None, 0), "a forged one");
+    assert_eq!(renew(Some(issuer()), 3, 5, 100), (Some(3), 5));
+    assert_eq!(renew(None, 0, 0, 300), (Some(0), 0));
+    assert_eq!(renew(Some(issuer()), 1, 6, 200), (None, 6), "one that was held up");
+}

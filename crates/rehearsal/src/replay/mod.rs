@@ -276,6 +276,7 @@ fn step(
         joins: &joins,
         leaves: &leaves,
         relocations: &tick_events.relocated(),
+        passes: &tick_events.passes,
         venue: tick_events.venue.as_ref(),
         inputs,
     };

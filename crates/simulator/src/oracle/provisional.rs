@@ -18,6 +18,7 @@ pub fn check(pass: &Pass, venue: Venue, shown: &[Body]) -> Result<u64, Breach> {
     let (mut late, mut ruling) = (0, base.ruling.clone());
     for tick in base.tick.next().through(*frame) {
         let (mut joins, mut leaves, mut relocated) = (Vec::new(), Vec::new(), Vec::new());
+        let mut passes = &[][..];
         if let Some(tick_events) = pass.tick_events.iter().find(|tick_events| tick_events.tick == tick) {
             for join in &tick_events.joins {
                 if join.lot == *lot || region.is_some_and(|region| region.contains(join.place)) {
@@ -25,7 +26,7 @@ pub fn check(pass: &Pass, venue: Venue, shown: &[Body]) -> Result<u64, Breach> {
                 }
                 own.extend((join.lot == *lot).then_some(join.body));
             }
-            relocated = tick_events.relocated();
+            (relocated, passes) = (tick_events.relocated(), &tick_events.passes);
             leaves.extend(tick_events.leaves.iter().map(|&(body, _)| body));
         }
         let batches = pass.inputs.get(&tick).into_iter().flatten();
@@ -33,8 +34,14 @@ pub fn check(pass: &Pass, venue: Venue, shown: &[Body]) -> Result<u64, Breach> {
         inputs.sort();
         inputs.dedup();
         late += if tick < *frame { inputs.len() as u64 } else { 0 };
-        let events =
-            Events { joins: &joins, leaves: &leaves, relocations: &relocated, venue: None, inputs: &inputs };
+        let events = Events {
+            joins: &joins,
+            leaves: &leaves,
+            relocations: &relocated,
+            passes,
+            venue: None,
+            inputs: &inputs,
+        };
         _ = world.advance().act_and(events, |bodies| {
             ruling.iter_mut().for_each(|ruling| ruling.predict(tick, bodies, &inputs));
             Ok::<_, ()>(Default::default())

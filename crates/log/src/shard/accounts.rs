@@ -27,6 +27,17 @@ pub struct Account {
     pub active: bool,
     /// When it was last answered, or closed.
     pub touched: Age,
+    /// The highest number that was accepted. It tells which session gave the intent, as a refused input gives none.
+    pub accepted: InputNumber,
+    /// For how many ticks before `touched` it has had only refusals, up to the most that fits.
+    pub refused_for: u8,
+}
+
+impl Account {
+    pub fn note_refusal(&mut self, age: Age) {
+        let since = u8::try_from(age.0 - self.touched.0).unwrap_or(u8::MAX);
+        (self.touched, self.refused_for) = (age, self.refused_for.saturating_add(since));
+    }
 }
 
 /// Where a body that was taken over passed from its earlier sessions to the present one.

@@ -5,7 +5,7 @@
 //! remembers whose each body is.
 //!
 //! Gates may know nothing of the session that gave an intent: they have all restarted, or another session has taken the
-//! body over. That session's last input in the log then stands for its last packet.
+//! body over. That session's last accepted input then stands for its last packet.
 
 use std::time::Duration;
 
@@ -175,25 +175,26 @@ impl Liveness {
         let sealing = if is_behind { open.control_sealed } else { open.sealed }.next();
         for (body, account) in state.accounts.iter().filter(|(_, account)| account.active && !account.closed)
         {
-            let by_the_log = || {
-                let tick = state.sealed.next() + LAPSE_AFTER_TICKS.saturating_sub(state.idle_ticks(account));
+            let by_the_log = |idle_ticks| {
+                let tick = state.sealed.next() + LAPSE_AFTER_TICKS.saturating_sub(idle_ticks);
                 (tick <= sealing).then_some((body, tick))
             };
             let highest = account.answer_window.highest;
-            if highest <= state.fence(body).last_input {
+            if account.accepted <= state.fence(body).last_input {
                 // The old session may have been heard until now, and the oldest open tick began a window ago.
-                let noted = were_taken_over.get(&body).filter(|it| it.0 == highest).map(|it| it.1);
+                let noted = were_taken_over.get(&body).filter(|it| it.0 == account.accepted).map(|it| it.1);
                 let present = noted.unwrap_or(open.sealed.next() + WINDOW_TICKS);
-                self.taken_over.insert(body, (highest, present));
-                silent.extend(
-                    by_the_log().map(|(body, tick)| (body, tick.max(present))).filter(|it| it.1 <= sealing),
-                );
+                self.taken_over.insert(body, (account.accepted, present));
+                let lapse = by_the_log(state.idle_ticks(account) + u64::from(account.refused_for));
+                silent
+                    .extend(lapse.map(|(body, tick)| (body, tick.max(present))).filter(|it| it.1 <= sealing));
                 continue;
             }
             let Some((player, seated)) = self.heard.get(&body) else {
                 has_doubts |= may_be_named;
                 silent.extend(
-                    by_the_log().filter(|_| !(may_be_named || control_is_away || self.is_giving_way)),
+                    by_the_log(state.idle_ticks(account))
+                        .filter(|_| !(may_be_named || control_is_away || self.is_giving_way)),
                 );
                 continue;
             };

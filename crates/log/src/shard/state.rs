@@ -49,6 +49,11 @@ struct AccountSummary {
     reach_before: u64,
     touched_before: u64,
     active: bool,
+    /// From the highest number that was accepted to `highest`.
+    #[serde(default)]
+    refused_above: u32,
+    #[serde(default)]
+    refused_for: u8,
 }
 
 impl Summary {
@@ -65,6 +70,8 @@ impl Summary {
             reach_before: 0,
             touched_before: 0,
             active: false,
+            refused_above: 0,
+            refused_for: 0,
         };
         Summary {
             sealed,
@@ -86,6 +93,8 @@ impl Summary {
             reach_before: 0,
             touched_before: 0,
             active: true,
+            refused_above: 0,
+            refused_for: 0,
         };
         self.accounts.extend(unknown.into_iter().map(active));
     }
@@ -132,10 +141,21 @@ impl ShardState {
     pub fn restore(snapshot: &LogSnapshot) -> ShardState {
         let Summary { sealed, age, reach, accounts: summaries, closed, fences } = decode(&snapshot.summary);
         let mut accounts = Accounts::default();
-        for AccountSummary { body, highest, reach_before, touched_before, active } in summaries {
+        for summary in summaries {
+            let AccountSummary {
+                body,
+                highest,
+                reach_before,
+                touched_before,
+                active,
+                refused_above,
+                refused_for,
+            } = summary;
+            let accepted = InputNumber(highest.0 - refused_above);
             let (account_slot, closed) = (accounts.find_or_open(body), closed.contains(body));
             let (reach, touched) = (reach - reach_before, Age(age.0 - touched_before));
-            accounts[account_slot] = Account { reach, closed, active, touched, ..Account::default() };
+            accounts[account_slot] =
+                Account { reach, closed, active, touched, accepted, refused_for, ..Account::default() };
             (accounts[account_slot].answer_window.highest, accounts[account_slot].answer_window.floor) =
                 (highest, highest);
         }
@@ -173,7 +193,16 @@ impl ShardState {
             summaries: _,
             summary_is_due: _,
         } = self;
-        for (body, Account { answer_window, reach: _, closed: _, active: _, touched: _ }) in accounts.iter() {
+        for (body, account) in accounts.iter() {
+            let Account {
+                answer_window,
+                reach: _,
+                closed: _,
+                active: _,
+                touched: _,
+                accepted: _,
+                refused_for: _,
+            } = account;
             answered.windows.insert(body, answer_window.handed_on());
         }
         answered.fences.extend(fences);
@@ -268,14 +297,14 @@ impl ShardState {
         for &(body, number, refusal) in &batch.refused {
             let account_slot = self.open(body);
             self.accounts[account_slot].answer_window.refuse(number, refusal, (self.sealed, self.age));
-            self.accounts[account_slot].touched = self.age;
+            self.accounts[account_slot].note_refusal(self.age);
         }
         for run in &batch.runs {
             let account_slot = self.open(run.body);
             let account = &mut self.accounts[account_slot];
             run.numbers()
                 .for_each(|it| account.answer_window.refuse(it, run.refusal(), (self.sealed, self.age)));
-            account.touched = self.age;
+            account.note_refusal(self.age);
         }
         for &body in &batch.closed {
             if !self.closed.contains(body) {
@@ -332,7 +361,8 @@ impl ShardState {
                 let may_hold_on = account.active && input.number < account.answer_window.highest;
                 account.active = input.intent.is_active() || may_hold_on;
                 account.answer_window.accept(input.number, tick, (self.sealed, self.age));
-                account.touched = self.age;
+                (account.touched, account.refused_for) = (self.age, 0);
+                account.accepted = account.accepted.max(input.number);
             }
             account.reach = account.reach.max(tick);
             self.accounts.link(account_slots[nth], |latest| self.recent.push(tick, input, latest));
@@ -363,6 +393,8 @@ impl ShardState {
             reach_before: reach.since(account.reach),
             touched_before: age.0 - account.touched.0,
             active: account.active,
+            refused_above: account.answer_window.highest.0.saturating_sub(account.accepted.0),
+            refused_for: account.refused_for,
         };
         let accounts = self.accounts.iter().map(summarise).collect();
         Summary { sealed, age, reach, accounts, closed: self.closed.clone(), fences: self.fences.clone() }

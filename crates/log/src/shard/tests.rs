@@ -362,7 +362,18 @@ impl Search {
 fn essence(state: &ShardState) -> impl PartialEq + use<> {
     let accounts = state.accounts.iter().map(|(body, account)| {
         let numbers = (account.answer_window.highest, account.answer_window.floor, state.fence(body));
-        (body, (numbers, account.reach, account.closed, account.active, account.touched))
+        (
+            body,
+            (
+                numbers,
+                account.reach,
+                account.closed,
+                account.active,
+                account.touched,
+                account.accepted,
+                account.refused_for,
+            ),
+        )
     });
     (state.sealed, BTreeMap::from_iter(accounts))
 }

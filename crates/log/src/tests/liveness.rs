@@ -308,6 +308,26 @@ fn a_session_that_takes_a_body_over_keeps_only_its_own_intent_alive() {
 }
 
 #[test]
+fn refused_inputs_of_either_session_do_not_keep_the_old_intent_alive_after_a_takeover() {
+    for is_the_newers in [true, false] {
+        let (mut rig, body) = running_player();
+        let taken = rig.witness.cluster_state().schedule.tick_at(rig.now);
+        let newer = rig.take_over();
+        let (first, epoch) =
+            if is_the_newers { (newer.last_input.0 + 1, newer.epoch) } else { (2, Default::default()) };
+        rig.witness.epochs.insert(body, epoch);
+        for number in (first..first + 20).map(InputNumber) {
+            rig.witness.submit(body, number, taken - 30);
+            rig.hear_for(ms(400), ms(200), 0, body);
+            let answer = rig.witness.sendings[&(body, number)].last_answer;
+            assert!(matches!(answer, Some(Answer::Refused(_))), "{answer:?}");
+        }
+        let [lapse] = rig.lapses()[..] else { panic!("it lapsed in {:?}", rig.lapses()) };
+        assert!(lapse <= taken + 60, "it walked on for {} ticks", lapse.since(taken));
+    }
+}
+
+#[test]
 fn an_intent_holds_in_every_tick_of_such_an_outage_in_which_its_player_was_heard() {
     for (pauses, fail) in [(false, 2), (false, 3), (true, 2), (true, 3)] {
         assert_eq!(walk_through_an_outage(seconds(12), seconds(6), pauses, fail), None);

@@ -72,9 +72,10 @@ impl BodyIds {
     }
 
     fn is_crowded(&self, home: HomeShards) -> bool {
-        let (counts, sets) = (&self.counts.0, usize::from(home.sets()));
-        let own: usize = (0..).zip(counts).filter(|&(shard, _)| home.has(BodyId(shard))).map(|it| it.1).sum();
-        own * sets >= (CROWDED_FROM * counts.len()).max(counts.iter().sum::<usize>() * 5 / 4)
+        let counts = &self.counts.0;
+        let own = (0..).zip(counts).filter(|&(shard, _)| home.has(BodyId(shard))).map(|it| it.1);
+        let (shards, own) = (own.clone().count(), own.sum::<usize>());
+        own * counts.len() >= shards * (CROWDED_FROM * counts.len()).max(counts.iter().sum::<usize>() * 5 / 4)
     }
 }
 

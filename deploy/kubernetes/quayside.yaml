@@ -3,6 +3,9 @@
 #
 # A pod's index is its `machine` and its `zone` in cluster.toml. The affinities make that true: pods of two indexes never
 # share a zone, and so never a node. Those without a disk follow those with one, which cannot change zone.
+# Pods are packed onto few nodes, which leaves whole ones for gates. The spread constraint only turns off the scheduler's own.
+#
+# Applying this restarts no pod, since a rolling update would take one replica while another is down. See docs/deploying.md.
 apiVersion: v1
 kind: Service
 metadata: { name: quayside }
@@ -14,6 +17,22 @@ spec:
   ports:
     - { name: inner, port: 7400 }
     - { name: monitor, port: 7401 }
+---
+# Players reach the gates' port. Monitors are open to pods and namespaces that have the label `quayside/operator: "true"`.
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata: { name: quayside }
+spec:
+  podSelector: { matchLabels: { app: quayside } }
+  policyTypes: [Ingress]
+  ingress:
+    - ports: [{ port: 7443, protocol: UDP }, { port: 7443, protocol: TCP }]
+    - ports: [{ port: 7400 }, { port: 7401 }]
+      from: [{ podSelector: { matchLabels: { app: quayside } } }]
+    - ports: [{ port: 7401 }]
+      from:
+        - podSelector: { matchLabels: { quayside/operator: "true" } }
+        - namespaceSelector: { matchLabels: { quayside/operator: "true" } }
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -29,7 +48,7 @@ spec:
   serviceName: quayside
   replicas: 3
   podManagementPolicy: Parallel
-  minReadySeconds: 30
+  updateStrategy: { type: OnDelete }
   selector: { matchLabels: { app: quayside, team: control } }
   template:
     metadata: { labels: { app: quayside, team: control, disk: own } }
@@ -37,12 +56,17 @@ spec:
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 10
       securityContext: { runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, seccompProfile: { type: RuntimeDefault } }
+      topologySpreadConstraints:
+        - { topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: ScheduleAnyway, labelSelector: { matchLabels: { app: quayside } } }
       affinity:
         podAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: topology.kubernetes.io/zone
               labelSelector: { matchLabels: { app: quayside, disk: own } }
               matchLabelKeys: [apps.kubernetes.io/pod-index]
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm: { topologyKey: kubernetes.io/hostname, labelSelector: { matchLabels: { app: quayside } } }
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: topology.kubernetes.io/zone
@@ -54,7 +78,8 @@ spec:
           args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, control-$(INDEX)]
           env:
             - { name: INDEX, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
-            - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: QUAYSIDE_LISTEN, value: "$(POD_IP),127.0.0.1" }
             - { name: QUAYSIDE_KEYS, value: /etc/quayside-keys }
           readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
           livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 30 }
@@ -85,7 +110,7 @@ spec:
   serviceName: quayside
   replicas: 3
   podManagementPolicy: Parallel
-  minReadySeconds: 30
+  updateStrategy: { type: OnDelete }
   selector: { matchLabels: { app: quayside, team: shard0 } }
   template:
     metadata: { labels: { app: quayside, team: shard0, disk: own } }
@@ -93,12 +118,17 @@ spec:
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 10
       securityContext: { runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, seccompProfile: { type: RuntimeDefault } }
+      topologySpreadConstraints:
+        - { topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: ScheduleAnyway, labelSelector: { matchLabels: { app: quayside } } }
       affinity:
         podAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: topology.kubernetes.io/zone
               labelSelector: { matchLabels: { app: quayside, disk: own } }
               matchLabelKeys: [apps.kubernetes.io/pod-index]
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm: { topologyKey: kubernetes.io/hostname, labelSelector: { matchLabels: { app: quayside } } }
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: topology.kubernetes.io/zone
@@ -110,7 +140,8 @@ spec:
           args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, shard0-$(INDEX)]
           env:
             - { name: INDEX, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
-            - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: QUAYSIDE_LISTEN, value: "$(POD_IP),127.0.0.1" }
             - { name: QUAYSIDE_KEYS, value: /etc/quayside-keys }
           readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
           livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 30 }
@@ -141,7 +172,7 @@ spec:
   serviceName: quayside
   replicas: 3
   podManagementPolicy: Parallel
-  minReadySeconds: 30
+  updateStrategy: { type: OnDelete }
   selector: { matchLabels: { app: quayside, team: sim } }
   template:
     metadata: { labels: { app: quayside, team: sim } }
@@ -149,12 +180,17 @@ spec:
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 10
       securityContext: { runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, seccompProfile: { type: RuntimeDefault } }
+      topologySpreadConstraints:
+        - { topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: ScheduleAnyway, labelSelector: { matchLabels: { app: quayside } } }
       affinity:
         podAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: topology.kubernetes.io/zone
               labelSelector: { matchLabels: { app: quayside, disk: own } }
               matchLabelKeys: [apps.kubernetes.io/pod-index]
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm: { topologyKey: kubernetes.io/hostname, labelSelector: { matchLabels: { app: quayside } } }
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: topology.kubernetes.io/zone
@@ -166,7 +202,8 @@ spec:
           args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, sim-$(INDEX)]
           env:
             - { name: INDEX, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
-            - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: QUAYSIDE_LISTEN, value: "$(POD_IP),127.0.0.1" }
             - { name: QUAYSIDE_KEYS, value: /etc/quayside-keys }
           readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
           livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 3 }
@@ -188,7 +225,7 @@ spec:
   serviceName: quayside
   replicas: 3
   podManagementPolicy: Parallel
-  minReadySeconds: 30
+  updateStrategy: { type: OnDelete }
   selector: { matchLabels: { app: quayside, team: sim } }
   template:
     metadata: { labels: { app: quayside, team: sim } }
@@ -196,12 +233,17 @@ spec:
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 10
       securityContext: { runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, seccompProfile: { type: RuntimeDefault } }
+      topologySpreadConstraints:
+        - { topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: ScheduleAnyway, labelSelector: { matchLabels: { app: quayside } } }
       affinity:
         podAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: topology.kubernetes.io/zone
               labelSelector: { matchLabels: { app: quayside, disk: own } }
               matchLabelKeys: [apps.kubernetes.io/pod-index]
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm: { topologyKey: kubernetes.io/hostname, labelSelector: { matchLabels: { app: quayside } } }
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: topology.kubernetes.io/zone
@@ -213,7 +255,8 @@ spec:
           args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, sim-1$(INDEX)]
           env:
             - { name: INDEX, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
-            - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: QUAYSIDE_LISTEN, value: "$(POD_IP),127.0.0.1" }
             - { name: QUAYSIDE_KEYS, value: /etc/quayside-keys }
           readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
           livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 3 }
@@ -242,7 +285,7 @@ spec:
   serviceName: quayside
   replicas: 3
   podManagementPolicy: Parallel
-  minReadySeconds: 30
+  updateStrategy: { type: OnDelete }
   selector: { matchLabels: { app: quayside, team: gate } }
   template:
     metadata: { labels: { app: quayside, team: gate } }
@@ -250,12 +293,17 @@ spec:
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 10
       securityContext: { runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, seccompProfile: { type: RuntimeDefault } }
+      topologySpreadConstraints:
+        - { topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: ScheduleAnyway, labelSelector: { matchLabels: { app: quayside } } }
       affinity:
         podAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: topology.kubernetes.io/zone
               labelSelector: { matchLabels: { app: quayside, disk: own } }
               matchLabelKeys: [apps.kubernetes.io/pod-index]
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm: { topologyKey: kubernetes.io/hostname, labelSelector: { matchLabels: { app: quayside } } }
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: topology.kubernetes.io/zone
@@ -267,7 +315,8 @@ spec:
           args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, gate-$(INDEX)]
           env:
             - { name: INDEX, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
-            - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: QUAYSIDE_LISTEN, value: "$(POD_IP),127.0.0.1" }
             - { name: QUAYSIDE_KEYS, value: /etc/quayside-keys }
           ports:
             - { containerPort: 7443, protocol: UDP }
@@ -299,7 +348,7 @@ spec:
   serviceName: quayside
   replicas: 3
   podManagementPolicy: Parallel
-  minReadySeconds: 30
+  updateStrategy: { type: OnDelete }
   selector: { matchLabels: { app: quayside, team: director } }
   template:
     metadata: { labels: { app: quayside, team: director } }
@@ -307,12 +356,17 @@ spec:
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 10
       securityContext: { runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, seccompProfile: { type: RuntimeDefault } }
+      topologySpreadConstraints:
+        - { topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: ScheduleAnyway, labelSelector: { matchLabels: { app: quayside } } }
       affinity:
         podAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: topology.kubernetes.io/zone
               labelSelector: { matchLabels: { app: quayside, disk: own } }
               matchLabelKeys: [apps.kubernetes.io/pod-index]
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm: { topologyKey: kubernetes.io/hostname, labelSelector: { matchLabels: { app: quayside } } }
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: topology.kubernetes.io/zone
@@ -324,7 +378,8 @@ spec:
           args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, director-$(INDEX)]
           env:
             - { name: INDEX, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
-            - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: QUAYSIDE_LISTEN, value: "$(POD_IP),127.0.0.1" }
             - { name: QUAYSIDE_KEYS, value: /etc/quayside-keys }
           readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }
           livenessProbe: { httpGet: { path: /healthz, port: 7401 }, periodSeconds: 10, failureThreshold: 3 }
@@ -353,7 +408,7 @@ spec:
   serviceName: quayside
   replicas: 3
   podManagementPolicy: Parallel
-  minReadySeconds: 30
+  updateStrategy: { type: OnDelete }
   selector: { matchLabels: { app: quayside, team: archive } }
   template:
     metadata: { labels: { app: quayside, team: archive, disk: own } }
@@ -361,12 +416,17 @@ spec:
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 10
       securityContext: { runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, seccompProfile: { type: RuntimeDefault } }
+      topologySpreadConstraints:
+        - { topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: ScheduleAnyway, labelSelector: { matchLabels: { app: quayside } } }
       affinity:
         podAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: topology.kubernetes.io/zone
               labelSelector: { matchLabels: { app: quayside, disk: own } }
               matchLabelKeys: [apps.kubernetes.io/pod-index]
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm: { topologyKey: kubernetes.io/hostname, labelSelector: { matchLabels: { app: quayside } } }
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: topology.kubernetes.io/zone
@@ -378,7 +438,8 @@ spec:
           args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, archive-$(INDEX)]
           env:
             - { name: INDEX, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
-            - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: QUAYSIDE_LISTEN, value: "$(POD_IP),127.0.0.1" }
             - { name: QUAYSIDE_KEYS, value: /etc/quayside-keys }
           envFrom: [{ secretRef: { name: quayside-s3 } }]
           readinessProbe: { httpGet: { path: /readyz, port: 7401 }, periodSeconds: 2 }

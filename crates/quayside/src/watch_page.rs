@@ -2,6 +2,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
+use quayside_host::config::StorePlace;
 use quayside_host::{Config, misuse};
 use quayside_store::archive::broadcast::Outlet;
 
@@ -31,9 +32,23 @@ impl Options {
         anyhow::ensure!(BUILT_IN.are_built(), misuse!("{}", Pages::NOT_BUILT));
         let copied = Outlet::open(&place).and_then(|outlet| copy(&BUILT_IN, &config.beside(""), &outlet));
         copied.with_context(|| format!("cannot write to {place}"))?;
-        println!("Serve {place}, and open watch/index.html there.");
+        println!("{}", advice(&config, &place));
         Ok(ExitCode::SUCCESS)
     }
+}
+
+/// A folder that is not given from the root is each archive's own, beside its machine's file.
+fn advice(config: &Config, place: &StorePlace) -> String {
+    let to = config.broadcast.as_ref().map_or("", |it| &it.to);
+    if config.is_on_one_computer() || Path::new(to).is_absolute() || !matches!(place, StorePlace::Folder(_)) {
+        return format!("Serve {place}, and open watch/index.html there.");
+    }
+    let machines = Vec::from_iter(config.layout.archives().map(|it| config.parts[&it].machine.0.to_string()));
+    format!(
+        "The page is in {place}, but each archive writes the broadcast to `{to}` beside its own cluster.toml. Copy all that is in \
+         {place} there, on machine {}. Serve that folder, and open watch/index.html.",
+        machines.join(" or ")
+    )
 }
 
 pub const BUILT_IN: Pages = Pages { front: "/watch/", folder: None };
@@ -44,4 +59,28 @@ pub fn copy(pages: &Pages, world: &Path, outlet: &Outlet) -> anyhow::Result<()> 
         Scenery::in_world(world).all()?.into_iter().map(|(name, glb)| (format!("watch/scenery/{name}"), glb));
     let mut files = scenery.chain(pages.all_in("assets")).chain(pages.all_in("watch"));
     files.try_for_each(|(name, bytes)| outlet.replace(&name, content_type(&name), &bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_host::config::{Broadcast, Ports, Size};
+
+    use super::*;
+
+    #[test]
+    fn only_a_place_that_has_the_broadcast_is_said_to_be_served() {
+        let size = Size::for_machines(3, 4, 100, None);
+        let mut config = Config::new("show/cluster.toml".into(), size.layout());
+        config.place(size, Ports::on_hosts(&["a", "b", "c"].map(String::from), 7400)).unwrap();
+        for (to, begins) in [
+            ("/mnt/air", "Serve /mnt/air"),
+            ("s3://air/now", "Serve s3://air"),
+            ("air", "The page is in show/air, but"),
+        ] {
+            let broadcast =
+                config.broadcast.insert(Broadcast { to: to.into(), ..Broadcast::default() }).clone();
+            let said = advice(&config, &broadcast.place(&config).unwrap());
+            assert!(said.starts_with(begins), "{said}");
+        }
+    }
 }

@@ -223,7 +223,11 @@ impl Config {
     /// holds the layout that a world cannot go on without.
     pub fn save(&self) -> anyhow::Result<()> {
         self.validate().map_err(Misuse)?;
-        Ok(Files::real().replace(&behind_links(&self.path), toml::to_string(self)?.as_bytes())?)
+        Ok(Files::real().replace(&behind_links(&self.path), self.to_toml()?.as_bytes())?)
+    }
+
+    pub fn to_toml(&self) -> anyhow::Result<String> {
+        Ok(toml::to_string(self)?)
     }
 
     pub fn post(&self, part: Address) -> Result<&Post, Misuse> {

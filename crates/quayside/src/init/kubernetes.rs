@@ -15,6 +15,7 @@ const NAMES_IN_A_SET: u16 = 10;
 /// A small volume is slow in most clouds. Kubernetes refuses to change the size in a set that exists.
 const LEAST_VOLUME_GB: f64 = 10.0;
 const LEAST_SHARD_VOLUME_GB: f64 = 50.0;
+const MOST_FILE_BYTES: usize = 1 << 20;
 
 /// Gives the cluster its parts. Players dial each gate by its name under `domain`.
 pub fn lay_out(config: &mut Config, demand: Demand, domain: &str) -> Result<(), Misuse> {
@@ -59,6 +60,45 @@ pub fn lay_out(config: &mut Config, demand: Demand, domain: &str) -> Result<(), 
     Ok(())
 }
 
+/// The cluster's file must fit in a ConfigMap.
+pub fn check_fits(config: &Config) -> Result<(), Misuse> {
+    match config.to_toml().map_or(0, |text| text.len()) {
+        ..=MOST_FILE_BYTES => Ok(()),
+        bytes => Err(misuse!(
+            "with this venue cluster.toml has {bytes} bytes, and a ConfigMap holds 1 MiB; import a smaller or flatter scene, \
+             or deploy with --hosts"
+        )),
+    }
+}
+
+/// Whether it is a gate that gets a node to itself.
+fn is_apart(config: &Config, part: Address, cores: f64) -> bool {
+    Role::of(part) == Role::Gate && 2.0 * cores > config.cores().into()
+}
+
+/// A node keeps some of its cores for itself.
+fn free_cores(config: &Config) -> f64 {
+    f64::from(config.cores()) - 0.5
+}
+
+/// How many the pods take, in whatever order they are placed, in words.
+pub fn nodes(config: &Config, players: u32) -> String {
+    let (load, free) = (config.under(players), free_cores(config));
+    let pods = config.parts_on(MachineId(0)).map(|part| (part, load.of_part(part).cores));
+    let (apart, packed): (Vec<_>, Vec<_>) = pods.partition(|&(part, cores)| is_apart(config, part, cores));
+    let (large, small): (Vec<_>, Vec<_>) =
+        packed.iter().map(|it| it.1.min(free)).partition(|&cores| cores > 1.0);
+    let for_large =
+        large.iter().copied().reduce(f64::max).map_or(0, |most| large.len().div_ceil((free / most) as usize));
+    // No small pod takes a new node while a core is left on another.
+    let for_small = ((small.iter().sum::<f64>() / (free - 1.0).max(0.25)).ceil() as usize).min(small.len());
+    format!(
+        "Each zone needs {} nodes of {} cores that run nothing else, and one more to replace a node that fails.",
+        apart.len() + for_large + for_small,
+        config.cores()
+    )
+}
+
 /// Its team, the number of its set in that, and its index.
 fn place_of(part: Address) -> (String, u16, u16) {
     let name = part.to_string();
@@ -89,7 +129,7 @@ fn fill(template: &str, values: &[(&str, String)], conditions: &[&str]) -> Strin
 
 /// The manifests, and the script that applies them with the keys.
 pub fn files(config: &Config, players: u32, image: &str) -> Vec<(PathBuf, String)> {
-    let (load, mut teams) = (config.under(players), Vec::new());
+    let (load, mut teams, mut sets) = (config.under(players), Vec::new(), Vec::new());
     let mut manifests = fill(include_str!("venue.yaml"), &[("players", players.to_string())], &[]);
     for (&part, _) in config.parts.iter().filter(|(_, post)| post.machine == MachineId(0)) {
         let ((team, set, _), needs) = (place_of(part), load.of_part(part));
@@ -100,7 +140,8 @@ pub fn files(config: &Config, players: u32, image: &str) -> Vec<(PathBuf, String
             (if part.has_disk() { "disk" } else { "diskless" }, true),
             ("archive", matches!(part, Address::Archive(_))),
             ("gate", is_gate),
-            ("apart", is_gate && 2.0 * needs.cores > config.cores().into()),
+            ("apart", is_apart(config, part, needs.cores)),
+            ("packed", !is_apart(config, part, needs.cores)),
         ];
         let values = [
             ("set", format!("{team}{}", suffix_of(set))),
@@ -109,11 +150,11 @@ pub fn files(config: &Config, players: u32, image: &str) -> Vec<(PathBuf, String
             ("labels", if part.has_disk() { ", disk: own" } else { "" }.into()),
             ("image", image.into()),
             ("failures", if part.has_disk() { "30" } else { "3" }.into()),
-            // A node keeps some of its cores for itself.
-            ("millicores", (1000.0 * needs.cores.min(f64::from(config.cores()) - 0.5)).ceil().to_string()),
+            ("millicores", (1000.0 * needs.cores.min(free_cores(config))).ceil().to_string()),
             ("megabytes", (1000.0 * needs.memory_gb).ceil().to_string()),
             ("gigabytes", needs.disk_gb.max(least_gb).ceil().to_string()),
         ];
+        sets.push(values[0].1.clone());
         if set == 0 {
             manifests += &fill(include_str!("team.yaml"), &values, &[]);
             teams.push(team);
@@ -126,5 +167,10 @@ pub fn files(config: &Config, players: u32, image: &str) -> Vec<(PathBuf, String
             &fill(include_str!("gate.yaml"), &[("gate", gate.to_string()), ("pod", pod_of(gate))], &[]);
     }
     let script = fill(include_str!("apply.sh"), &[("teams", teams.join(" "))], &[]);
-    vec![("quayside.yaml".into(), manifests), ("apply.sh".into(), script)]
+    vec![
+        ("quayside.yaml".into(), manifests),
+        ("apply.sh".into(), script),
+        ("restart.sh".into(), fill(include_str!("restart.sh"), &[("sets", sets.join(" "))], &[])),
+        ("forward.sh".into(), include_str!("forward.sh").into()),
+    ]
 }

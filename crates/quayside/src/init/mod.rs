@@ -17,6 +17,7 @@ use quayside_host::home::Home;
 use quayside_host::{Config, Misuse, bundles, keys, misuse};
 use quayside_rehearsal::scenario::Scenario;
 
+use crate::site::Scenery;
 use crate::sizing::{Sizing, hosts_of, zone_of_each};
 
 /// Lays out a cluster for a crowd, on several machines, and writes its file, its keys, and its units or manifests.
@@ -97,7 +98,7 @@ fn image(typed: &str) -> Result<String, &'static str> {
 
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let (config, demand) = self.plan()?;
+        let (config, demand, scenery) = self.plan()?;
         let Some(out) = &self.out else {
             println!("{}", report::of(&config, demand));
             println!("That is {} machines. Name them with --hosts, and give --out.", config.machines().len());
@@ -121,6 +122,7 @@ impl Options {
         Files::real()
             .create_dir_all(out)
             .with_context(|| misuse!("cannot make {folder}; give --out another folder"))?;
+        scenery.iter().try_for_each(|glb| Scenery::in_world(out).keep(glb))?;
         config.save()?;
         keys::make_missing(&config)?;
         for (name, text) in files {
@@ -135,6 +137,7 @@ impl Options {
                 config.parts.len()
             );
             println!("{}", report::of(&config, Demand { cores: u16::MAX, ..demand }));
+            println!("{}", kubernetes::nodes(&config, demand.players));
             println!("Put the store's credentials in {folder}/s3.env, and run: sh {folder}/apply.sh");
         } else {
             bundles::write_all(&config)?;
@@ -152,7 +155,8 @@ impl Options {
         Ok(ExitCode::SUCCESS)
     }
 
-    fn plan(&self) -> Result<(Config, Demand), Misuse> {
+    /// The last is the venue's scenery.
+    fn plan(&self) -> Result<(Config, Demand, Option<Vec<u8>>), Misuse> {
         let scenario =
             self.scenario.as_deref().map(Scenario::load).transpose().map_err(|error| misuse!("{error}"))?;
         let players = scenario.as_ref().map_or(self.players, Scenario::players);
@@ -180,10 +184,12 @@ impl Options {
             }
             None => self.lay_out(&mut config, demand, &self.hosts, &self.zones)?,
         }
+        let mut scenery = None;
         if let Some(scenario) = scenario {
-            (config.venue, config.capacity) = (scenario.venue, scenario.capacity);
+            (config.venue, config.capacity, scenery) = (scenario.venue, scenario.capacity, scenario.scenery);
         }
-        config.validate().map_err(Misuse).map(|()| (config, demand))
+        self.kubernetes.iter().try_for_each(|_| kubernetes::check_fits(&config))?;
+        config.validate().map_err(Misuse).map(|()| (config, demand, scenery))
     }
 
     fn lay_out(
@@ -299,7 +305,7 @@ mod tests {
         use clap::{Args, FromArgMatches};
         let line = format!("init --out show {words}");
         let matches = Options::augment_args(clap::Command::new("init")).get_matches_from(line.split(' '));
-        Options::from_arg_matches(&matches).unwrap().plan()
+        Options::from_arg_matches(&matches).unwrap().plan().map(|(config, demand, _)| (config, demand))
     }
 
     #[test]
@@ -322,6 +328,32 @@ mod tests {
         ] {
             assert!(planned(words).unwrap_err().to_string().contains(why), "{words}");
         }
+    }
+
+    #[test]
+    fn an_imported_venue_keeps_its_scenery() {
+        use clap::{Args, FromArgMatches};
+        use quayside_world::{Terrain, Venue, VenueFile, fnv1a};
+        let (top, glb) = (tempfile::tempdir().unwrap(), b"glTF".to_vec());
+        let venue = Venue { terrain: Terrain::new(&[], fnv1a(&glb)).unwrap(), ..Venue::plaza() };
+        let text = VenueFile { venue, scenery: Some(glb.clone()) }.to_toml();
+        std::fs::write(top.path().join("hall.venue"), text).unwrap();
+        let scenario = "duration_s = 9\n[venue]\nfile = \"hall.venue\"\n[[crowd]]\nname = \"fans\"\ncount = 9\nspawn = \"pit\"";
+        std::fs::write(top.path().join("night.toml"), scenario).unwrap();
+        let line =
+            format!("init --hosts a,b,c --scenario {0}/night.toml --out {0}/show", top.path().display());
+        let matches = Options::augment_args(clap::Command::new("init")).get_matches_from(line.split(' '));
+        Options::from_arg_matches(&matches).unwrap().run().unwrap();
+        let kept = Scenery::in_world(&top.path().join("show")).all().unwrap();
+        assert_eq!(kept, [(format!("{:08x}.glb", fnv1a(&glb)), glb)]);
+    }
+
+    #[test]
+    fn a_file_that_no_config_map_would_hold_is_refused() {
+        let (config, _) = planned("--kubernetes example.com --store s3://b/show").unwrap();
+        let refusal =
+            kubernetes::check_fits(&Config { audience: Some("a".repeat(1 << 20)), ..config }).unwrap_err();
+        assert!(refusal.to_string().contains("ConfigMap"), "{refusal}");
     }
 
     /// After a change, run `deploy/check --write`.
@@ -353,6 +385,12 @@ mod tests {
         let filed =
             config.parts.iter().map(|(part, post)| (part.to_string(), post.inner.clone(), post.machine.0));
         assert_eq!(started, Vec::from_iter(filed));
+        let sets = manifests.matches("kind: StatefulSet").count();
+        for setting in ["type: OnDelete", "topologySpreadConstraints", "$(POD_IP),127.0.0.1"] {
+            assert_eq!(manifests.matches(setting).count(), sets, "{setting}");
+        }
+        assert_eq!(manifests.matches("weight: 100").count(), sets - config.gates().count() / 3);
+        assert_eq!(manifests.matches("kind: NetworkPolicy").count(), 1);
         assert_eq!(manifests.matches("type: LoadBalancer").count(), config.gates().count());
         assert!(!manifests.contains(['<', '?']) && config.under(40_000).lacks(u16::MAX).is_empty());
     }

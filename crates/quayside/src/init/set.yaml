@@ -6,7 +6,7 @@ spec:
   serviceName: quayside
   replicas: 3
   podManagementPolicy: Parallel
-  minReadySeconds: 30
+  updateStrategy: { type: OnDelete }
   selector: { matchLabels: { app: quayside, team: <team> } }
   template:
     metadata: { labels: { app: quayside, team: <team><labels> } }
@@ -14,12 +14,17 @@ spec:
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 10
       securityContext: { runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, seccompProfile: { type: RuntimeDefault } }
+      topologySpreadConstraints:
+        - { topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: ScheduleAnyway, labelSelector: { matchLabels: { app: quayside } } }
       affinity:
         podAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: topology.kubernetes.io/zone
               labelSelector: { matchLabels: { app: quayside, disk: own } }
               matchLabelKeys: [apps.kubernetes.io/pod-index]
+?packed          preferredDuringSchedulingIgnoredDuringExecution:
+?packed            - weight: 100
+?packed              podAffinityTerm: { topologyKey: kubernetes.io/hostname, labelSelector: { matchLabels: { app: quayside } } }
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: topology.kubernetes.io/zone
@@ -33,7 +38,8 @@ spec:
           args: [run, --config, /etc/quayside/cluster.toml, --data, /var/lib/quayside, <stem>$(INDEX)]
           env:
             - { name: INDEX, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
-            - { name: QUAYSIDE_LISTEN, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: QUAYSIDE_LISTEN, value: "$(POD_IP),127.0.0.1" }
             - { name: QUAYSIDE_KEYS, value: /etc/quayside-keys }
 ?archive          envFrom: [{ secretRef: { name: quayside-s3 } }]
 ?gate          ports:

@@ -50,6 +50,8 @@ pub struct Scenario {
     /// The archives write a broadcast beside the cluster's file.
     pub broadcast: bool,
     pub venue: Venue,
+    /// The binary glTF that shows an imported venue.
+    pub scenery: Option<Vec<u8>>,
     /// The show's own: a `.wasm` file, which is loaded just before the script starts.
     pub rules: Option<Vec<u8>>,
     /// They hold from the opening to the end, and excuse nothing.
@@ -117,7 +119,9 @@ impl Scenario {
         ])?;
 
         let duration = top.need("duration_s")?.some_seconds()?;
-        let venue = top.read("venue", Field::venue)?.unwrap_or_else(Venue::plaza);
+        let (venue, scenery) = top
+            .read("venue", Field::venue)?
+            .map_or_else(|| (Venue::plaza(), None), |it| (it.venue, it.scenery));
         let stem = || file.file_stem().unwrap_or_default().to_string_lossy().into_owned();
         let crowds = top.each("crowd", |crowd| Crowd::read(crowd, &venue, duration))?;
         Ok(Scenario {
@@ -138,6 +142,7 @@ impl Scenario {
             faults: top.each("fault", |fault| Fault::read(fault, duration))?,
             crowds,
             venue,
+            scenery,
         })
     }
 

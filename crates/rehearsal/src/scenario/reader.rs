@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use quayside_world::{Bounds, FileError, Flaw, Place, Venue, VenueSpec, metres, pasted_character};
+use quayside_world::{Bounds, FileError, Flaw, Place, Venue, VenueFile, VenueSpec, metres, pasted_character};
 use serde::Deserialize;
 use toml::Spanned;
 use toml::de::{DeTable, DeValue, ValueDeserializer};
@@ -207,7 +207,7 @@ impl<'a> Field<'a> {
             .ok_or_else(|| self.must_be(format!("less than duration_s ({})", end.as_secs_f64())))
     }
 
-    pub fn venue(self) -> Result<Venue> {
+    pub fn venue(self) -> Result<VenueFile> {
         let Source { file, text, .. } = self.source;
         if let Some(named) = self.table()?.get("file") {
             if let Some(other) = self.table()?.fields().find(|field| field.key != "file") {
@@ -217,14 +217,14 @@ impl<'a> Field<'a> {
             let unreadable =
                 |why| named.must_be(format!("a venue that can be read ({}: {why})", path.display()));
             let text = quayside_host::typed::venue_text(&path).map_err(unreadable)?;
-            return Venue::from_toml(&path.to_string_lossy(), &text).map_err(ScenarioError::Venue);
+            return VenueFile::from_toml(&path.to_string_lossy(), &text).map_err(ScenarioError::Venue);
         }
         VenueSpec::deserialize(ValueDeserializer::from(self.value.clone()))
             .map_err(|error| Flaw {
                 span: error.span().unwrap_or(self.value.span()),
                 problem: error.message().into(),
             })
-            .and_then(|spec| spec.venue())
+            .and_then(|spec| spec.file())
             .map_err(|flaw| ScenarioError::Venue(flaw.in_file(&file.to_string_lossy(), text)))
     }
 

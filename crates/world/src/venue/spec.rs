@@ -166,7 +166,7 @@ impl VenueSpec {
         Ok(venue.with_stage_kept())
     }
 
-    fn file(&self) -> Result<VenueFile, Flaw> {
+    pub fn file(&self) -> Result<VenueFile, Flaw> {
         let venue = self.venue()?;
         let read = |text| match decode(text)? {
             scenery if venue.terrain.scenery() == Some(fnv1a(&scenery)) => Ok(scenery),

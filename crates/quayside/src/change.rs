@@ -97,7 +97,10 @@ impl Options {
         players.map_or(Ok(()), |players| check_crowd_fits(&Config::load(&wish.config)?, players))?;
         let first = Conductor::survey(wish.clone())?;
         let Resized { relieved, outstaying } = first.resized().clone();
-        let advice = advise_on_gates(&first, &outstaying);
+        let mut advice = advise_on_gates(&first, &outstaying);
+        advice.extend(first.left_with_old_keys().iter().map(|MachineId(it)| {
+            format!("The idle machine {it} does not answer, and keeps the old authority. Copy it its bundle before you start it again.")
+        }));
         if let Some(players) = players {
             let mut last = first.wanted().clone();
             last.parts.retain(|part, _| !relieved.contains(part));

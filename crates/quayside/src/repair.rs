@@ -7,6 +7,7 @@ use quayside_cluster::Address;
 use quayside_cluster::protocol::address::{Group, MachineId};
 use quayside_host::config::{Spare, address};
 use quayside_host::{Config, bundles, keys, misuse};
+use quayside_operations::change::{has_a_supervisor_running, keep_changes_out};
 use quayside_operations::repair::announce;
 use quayside_server::whereabouts::{Airs, Answers, catch_up, check_is_current};
 
@@ -46,10 +47,9 @@ pub struct Options {
 
 impl Options {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        quayside_operations::change::finish_earlier_change(&self.config)?;
+        bundles::check_holds_only_copies(&Config::load(&self.config)?)?;
+        let _lock = keep_changes_out(&self.config)?;
         let mut config = Config::load(&self.config)?;
-        bundles::check_holds_only_copies(&config)?;
-        keys::operator_token(&config)?;
         let (filed, answers) = (config.parts.clone(), catch_up(&mut config)?);
         check_is_current(&config, &answers)?;
         let replace = |(old, host): (u16, &String)| self.replace(&mut config, MachineId(old), host, &answers);
@@ -87,6 +87,15 @@ impl Options {
         ensure!(
             !parts.is_empty(),
             misuse!("no part is on machine {}; `quayside status` says where they are", old.0)
+        );
+        let answers_still =
+            || parts.iter().any(|it| answers.contains_key(it)) || has_a_supervisor_running(config, old);
+        ensure!(
+            !(self.no_disk_is_old && answers_still()),
+            misuse!(
+                "machine {} runs, and --no-disk-is-old is only for one that will stay off. Wait for its parts, or read their logs",
+                old.0
+            )
         );
         parts.iter().try_for_each(|&part| self.check_group_of(part, config, answers))?;
         ensure!(

@@ -8,14 +8,14 @@ use quayside_host::home::Home;
 use quayside_host::process::THIS_PROGRAM;
 use quayside_host::{Config, Launch, misuse};
 use quayside_operations::change::{Agent, start_again};
-use quayside_operations::launcher::{Interrupt, Launcher, Supervisor};
+use quayside_operations::launcher::{Interrupt, Launcher, Supervisor, outlive_the_terminal};
 use quayside_operations::repair::Roster;
 
 use crate::logging;
 
 /// Runs one part of a cluster, or all the parts of one machine.
 ///
-/// SIGTERM makes a part hand its work over and leave. Ctrl-C stops it at once.
+/// SIGTERM makes a part hand its work over and leave. Ctrl-C stops it at once. SIGHUP is ignored.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   quayside run --config cluster.toml --data /var/lib/quayside sim-7
@@ -53,6 +53,7 @@ impl Options {
         if let Some(Address::Gate(_) | Address::Log(..)) = part {
             quayside_host::process::start_again_with_huge_pages();
         }
+        outlive_the_terminal()?;
         logging::never_block()?;
         let home = Home(data);
         let _in_use = part.and_then(|_| home.enter());

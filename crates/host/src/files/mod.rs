@@ -123,6 +123,37 @@ impl Files {
         self.0.remove(path)
     }
 
+    /// A folder and all that is in it. Not synced either.
+    pub fn remove_all(&self, folder: &Path) -> io::Result<()> {
+        fs::remove_dir_all(resolved(folder))
+    }
+
+    /// Makes a file, and the folders above it, hold `bytes` from `offset` to its end. Not synced: it is for whoever syncs many
+    /// files at once, or needs none to outlast a crash.
+    pub fn write_from(&self, path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let missing = Vec::from_iter(
+            parent(path).ancestors().take_while(|it| !resolved(&Path::new(".").join(it)).is_dir()),
+        );
+        for folder in missing.into_iter().rev() {
+            self.0
+                .create_dir(folder)
+                .or_else(|error| if resolved(folder).is_dir() { Ok(()) } else { Err(error) })?;
+        }
+        let file = self.0.open(path, Access::Create)?;
+        if file.size()? < offset {
+            return Err(io::Error::other(format!("{} has lost its end", path.display())));
+        } else if !bytes.is_empty() {
+            file.write_at(bytes, offset)?;
+        }
+        file.truncate(offset + bytes.len() as u64)
+    }
+
+    /// Makes a folder that only its owner may enter.
+    pub fn create_private_dir(&self, folder: &Path) -> io::Result<()> {
+        self.create_dir_all(folder)?;
+        fs::set_permissions(resolved(folder), std::os::unix::fs::PermissionsExt::from_mode(0o700))
+    }
+
     /// Makes a folder unless it is there. Its parent must be.
     pub fn create_dir(&self, folder: &Path) -> io::Result<()> {
         match self.0.create_dir(folder) {

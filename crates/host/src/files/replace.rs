@@ -1,11 +1,11 @@
 //! Putting one file in the place of another.
 
 use std::fs;
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use crate::files::Files;
+use crate::files::{File, Files};
 
 /// Replaces a file in one step, if it differs. A new one is only its owner's to read, and none can be run.
 pub fn adopt(from: &Path, to: &Path) -> io::Result<()> {
@@ -20,11 +20,11 @@ pub fn adopt(from: &Path, to: &Path) -> io::Result<()> {
             target.display()
         );
     }
-    let mut draft = tempfile::NamedTempFile::new_in(to.parent().expect("it is a file"))?;
+    let draft = tempfile::NamedTempFile::new_in(to.parent().expect("it is a file"))?;
     let keep =
         |old: fs::Metadata| draft.as_file().set_permissions(fs::Permissions::from_mode(old.mode() & 0o666));
     to.metadata().map_or(Ok(()), keep)?;
-    draft.write_all(&bytes).and_then(|()| draft.as_file().sync_all())?;
+    File::write_at(draft.as_file(), &bytes, 0).and_then(|()| draft.as_file().sync_all())?;
     draft.persist(&to)?;
     Files::real().sync_name(&to)
 }

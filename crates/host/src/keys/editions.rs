@@ -12,6 +12,7 @@ use std::{fs, io, thread};
 
 use anyhow::Context;
 use quayside_cluster::Address;
+use quayside_transport::pem;
 use rustls::pki_types::CertificateDer;
 
 use super::{AUTHORITY, read_text};
@@ -58,6 +59,21 @@ impl Editions {
             .replace(&path, text.as_bytes())
             .and_then(|()| fs::set_permissions(&path, permissions));
         written.with_context(|| misuse!("cannot write {}", path.display()))
+    }
+
+    /// Fails if the keys that are `offered` have the same authority as a machine's `own`, and would let in one that is shut out.
+    pub fn check_keeps_out(own: &Path, offered: &Path) -> anyhow::Result<()> {
+        let authorities = |folder: &Path| pem::certificates(&read_text(&folder.join(AUTHORITY)).ok()?).ok();
+        let Some((ours, theirs)) = authorities(own).zip(authorities(offered)) else { return Ok(()) };
+        let (latest, offered) = (Editions::read(own)?, Editions::read(offered)?);
+        match latest.0.iter().find(|&(&part, &edition)| offered.of(part) < edition) {
+            Some((part, _)) if ours.iter().any(|it| theirs.contains(it)) => Err(misuse!(
+                "your keys are from before those of {part} were replaced, and would let the old ones in again; use the keys \
+                 with which that was done"
+            )
+            .into()),
+            _ => Ok(()),
+        }
     }
 
     /// Gives them again whenever the file has a later one. An older file that is put back lets nobody in again.

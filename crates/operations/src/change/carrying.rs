@@ -10,6 +10,7 @@ use quayside_cluster::Address;
 use quayside_cluster::protocol::address::{Group, MachineId};
 use quayside_cluster::protocol::lineage::Lineage;
 use quayside_host::config::teams;
+use quayside_host::files::Files;
 use quayside_host::http::MOST_BODY_BYTES;
 use quayside_host::process::at_once;
 use quayside_store::generation::{Log, Successor};
@@ -102,11 +103,11 @@ impl<'a> Carrier<'a> {
     fn fetch_folder(&self, part: Address) -> anyhow::Result<()> {
         let (folder, order) = (self.successor.old_folder(part), Order::ReadFolder { part: part.to_string() });
         let bytes = self.lines[&self.plan.homes[&part]].order(&order, &[], self.patience)?;
-        fs::create_dir_all(&folder)?;
+        if !folder.exists() {
+            Files::real().create_dir_all(&folder)?;
+        }
         for (name, bytes) in postcard::from_bytes::<Vec<(PathBuf, Bytes)>>(&bytes)? {
-            let path = within(&folder, &name)?;
-            fs::create_dir_all(path.parent().expect("it is within a folder"))?;
-            fs::write(path, bytes)?;
+            Files::real().write_from(&within(&folder, &name)?, 0, &bytes)?;
         }
         Ok(())
     }

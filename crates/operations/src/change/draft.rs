@@ -2,9 +2,8 @@
 //! that a new authority's key outlives a command that is killed.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder};
+use std::fs;
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use quayside_host::files::{Files, adopt, behind_links, unused};
@@ -94,15 +93,16 @@ impl Draft {
         );
         self.discard()?;
         Files::real().create_dir(&self.0.0.0.with_file_name(""))?;
-        DirBuilder::new().mode(0o700).recursive(true).create(self.keys())?;
+        Files::real().create_private_dir(&self.0.0.0)?;
+        Files::real().create_private_dir(&self.keys())?;
         for (name, file) in replaced(&config.path, &config.keys_folder())? {
             if name.starts_with("keys") && !new_authority {
-                fs::copy(file, self.path(name))?;
+                adopt(&file, &self.path(name))?;
             }
         }
-        fs::write(self.path(ORIGINALS), serde_json::to_vec(&surveyed.0)?)?;
+        Files::real().write_from(&self.path(ORIGINALS), 0, &serde_json::to_vec(&surveyed.0)?)?;
         keys::make_certificates(config, &self.keys(), &[])?;
-        fs::write(self.0.0.config(), text)?;
+        Files::real().write_from(&self.0.0.config(), 0, text.as_bytes())?;
         self.0.sync()?;
         Ok(Files::real().replace(&self.label(), &serde_json::to_vec(change)?)?)
     }
@@ -135,7 +135,7 @@ impl Draft {
     }
 
     pub fn discard(&self) -> io::Result<()> {
-        unless_absent(fs::remove_file(self.label()))?;
+        unless_absent(Files::real().remove(&self.label()))?;
         self.0.discard()
     }
 }

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use quayside_cluster::protocol::address::Group;
-use quayside_host::files::Files;
+use quayside_host::files::{Files, unused};
 use quayside_host::home::Home;
 use quayside_host::keys::access::viewer_token;
 use quayside_host::process::at_once;
@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::decision::{Ballot, Outcome, tally};
 use super::line::Line;
 use super::orders::Change;
+use super::staging::Staging;
 
 /// For machines that were away when they ended.
 const REMEMBERED: usize = 32;
@@ -68,10 +69,38 @@ impl Ledger {
             Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
                 Ok(Ledger::default())
             }
-            read => (read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?))).with_context(|| {
-                misuse!("cannot read {}; start this machine with an empty --data", path.display())
-            }),
+            Err(error) if error.raw_os_error() != Some(rustix::io::Errno::IO.raw_os_error()) => {
+                Err(error).with_context(|| misuse!("cannot read {}", path.display()))
+            }
+            read => (read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)))
+                .or_else(|damage| Ledger::set_aside(home, &damage)),
         }
+    }
+
+    /// A machine with no record has no say in a vote, as after losing its disk. But one that may have promised to leave its
+    /// replicas halted must not start them.
+    fn set_aside(home: &Home, damage: &io::Error) -> anyhow::Result<Ledger> {
+        let (path, changes) = (Ledger::path(home), home.changes());
+        ensure!(
+            !(home.halt_marker().exists() || Staging::of(home).0.disks().exists()),
+            misuse!(
+                "{} is damaged ({damage}), and a switch was under way here. Keep {} as it is. Once `quayside status` shows that \
+                 the switch has ended, move {} away, and start this machine with its latest bundle",
+                path.display(),
+                home.disks().display(),
+                changes.display()
+            )
+        );
+        let aside = unused(path.with_added_extension("damaged"));
+        Files::real()
+            .rename(&path, &aside)
+            .with_context(|| misuse!("cannot move {} aside", path.display()))?;
+        tracing::warn!(
+            "the record of earlier changes is damaged ({damage}), and is kept as {}. If a change gave this machine another \
+             program than the one that it is started with, start it with that",
+            aside.display()
+        );
+        Ok(Ledger::default())
     }
 
     /// Nothing is changed unless it is synced.

@@ -21,6 +21,16 @@ const MOST_HEAD_BYTES: u64 = 4 << 10;
 
 type Connection = BufReader<StreamOwned<ClientConnection, TcpStream>>;
 
+/// In the error of a request to a machine that may well be off. With any other, something runs there.
+#[derive(Debug)]
+pub struct NoAnswer(String);
+
+impl std::fmt::Display for NoAnswer {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
 pub struct Line {
     pub machine: MachineId,
     pub address: String,
@@ -75,7 +85,7 @@ impl Line {
                     return Ok(content);
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock || is_given_up() => {
-                    return Err(anyhow!("it does not answer"));
+                    return Err(anyhow!(NoAnswer("it does not answer".into())));
                 }
                 Err(error) if !was_idle => return Err(error.into()),
                 Err(_) => {}
@@ -85,10 +95,12 @@ impl Line {
 
     fn connect(&self) -> anyhow::Result<Connection> {
         let mut socket = Err(io::ErrorKind::NotFound.into());
-        for address in address::resolve(&self.address)? {
+        for address in
+            address::resolve(&self.address).context(NoAnswer(format!("cannot look up {}", self.address)))?
+        {
             socket = socket.or_else(|_| TcpStream::connect_timeout(&address, SILENCE));
         }
-        let socket = socket.with_context(|| format!("no supervisor answers at {}", self.address))?;
+        let socket = socket.context(NoAnswer(format!("no supervisor answers at {}", self.address)))?;
         socket.set_nodelay(true)?;
         let name = keys::server_name(keys::supervisor_name(self.machine));
         Ok(BufReader::new(StreamOwned::new(ClientConnection::new(self.tls.clone(), name)?, socket)))

@@ -15,8 +15,8 @@ mod plan;
 mod programs;
 mod staging;
 
-pub use self::agent::{Agent, SWITCHED, Turn, ask_spares};
-pub use self::conductor::{Conductor, LONGEST_STOP_S, Step, Wish, finish_earlier_change};
+pub use self::agent::{Agent, SWITCHED, Turn, ask_spares, has_a_supervisor_running};
+pub use self::conductor::{Conductor, LONGEST_STOP_S, Step, Wish, finish_earlier_change, keep_changes_out};
 pub use self::decision::Outcome;
 pub use self::draft::{check_has_no_draft, has_unfinished_draft};
 pub use self::ledger::{Account, last_change};

@@ -117,6 +117,9 @@ pub struct Description {
     pub accepts_programs: bool,
     /// The SHA-256 of its `authority.pem`, which also says which keys have been replaced.
     pub authority: String,
+    /// Its `tickets.pub`.
+    #[serde(default)]
+    pub ticket_key: Option<String>,
 }
 
 /// A path that has come from another machine, inside `folder`.

@@ -24,23 +24,27 @@ pub fn sha256(path: &Path) -> io::Result<String> {
 /// By their SHA-256: those in the folder for them, and whatever is now where this supervisor's own programs were.
 pub fn allowed<'a>(home: &Home, own: impl Iterator<Item = &'a PathBuf>) -> BTreeMap<String, PathBuf> {
     let paths = own.cloned().chain(Files::real().list(&home.programs()).unwrap_or_default());
-    paths.filter_map(|path| Some((sha256(&path).ok()?, std::path::absolute(path).ok()?))).collect()
+    paths
+        .filter(|it| it.extension().is_none_or(|it| it != "draft") && !Files::is_draft(it))
+        .filter_map(|path| Some((sha256(&path).ok()?, std::path::absolute(path).ok()?)))
+        .collect()
 }
 
 /// Puts a copy among a machine's programs.
 pub fn install(home: &Home, from: &Path, hash: &str) -> io::Result<()> {
     let files = Files::real();
     files.create_dir(&home.programs())?;
-    let mut draft = tempfile::NamedTempFile::new_in(home.programs())?;
-    io::copy(&mut File::open(from)?, &mut draft)?;
-    if sha256(draft.path())? != hash {
+    let bytes = std::fs::read(from)?;
+    if hex::encode(ring::digest::digest(&SHA256, &bytes)) != hash {
         return Err(io::Error::other("the program is not the one that the operator has signed for"));
     }
-    draft.as_file().set_permissions(Permissions::from_mode(0o755))?;
-    draft.as_file().sync_all()?;
-    let path = home.programs().join(format!("quayside-{}", &hash[..12]));
-    draft.persist(&path)?;
-    files.sync_name(&path)
+    // It has its name only once it can be run.
+    let [draft, path] =
+        [".draft", ""].map(|end| home.programs().join(format!("quayside-{}{end}", &hash[..12])));
+    files.replace(&draft, &bytes)?;
+    let file = File::open(&draft)?;
+    file.set_permissions(Permissions::from_mode(0o755)).and_then(|()| file.sync_all())?;
+    files.rename(&draft, &path)
 }
 
 /// Turns this process into `program`, with the same command line. It returns only if that fails.

@@ -1,8 +1,8 @@
 //! What a machine keeps beside its running cluster until a change is decided, and how that is then put in place.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -11,7 +11,7 @@ use quayside_cluster::protocol::address::MachineId;
 use quayside_host::config::Listen;
 use quayside_host::files::{Files, adopt, behind_links, unused};
 use quayside_host::home::Home;
-use quayside_host::keys::{self, Credentials, certificate};
+use quayside_host::keys::{self, Credentials, Editions, certificate};
 use quayside_host::membership::Stamp;
 use quayside_host::process::{self, at_once};
 use quayside_host::{Config, listen};
@@ -43,14 +43,14 @@ impl Staging {
     pub fn begin(&self, home: &Home, config: &Config, switches: bool) -> anyhow::Result<()> {
         self.discard()?;
         Files::real().create_dir(&home.changes())?;
-        DirBuilder::new().mode(0o700).create(&self.0.0)?;
+        Files::real().create_private_dir(&self.0.0)?;
         let file = std::path::absolute(behind_links(&config.path))?;
         for folder in [file.with_file_name(""), config.keys_folder()] {
             tempfile::tempfile_in(&folder)
                 .with_context(|| format!("cannot write in {}", folder.display()))?;
         }
         if switches {
-            fs::create_dir(self.0.disks())?;
+            Files::real().create_dir(&self.0.disks())?;
             let disks = Files::real().list(&home.disks()).unwrap_or_default();
             let device = self.0.0.metadata()?.dev();
             for path in disks.iter().flat_map(|it| [it.clone(), it.join("log")]).chain([home.disks()]) {
@@ -68,28 +68,23 @@ impl Staging {
     }
 
     pub fn discard(&self) -> io::Result<()> {
-        unless_absent(fs::remove_dir_all(&self.0.0))
+        unless_absent(Files::real().remove_all(&self.0.0))
     }
 
     /// For a machine that starts: removes what writes and reads that were cut short have left beside this folder.
     pub fn sweep_beside(&self) -> io::Result<()> {
         for path in Files::real().list(&self.0.0.with_file_name(""))? {
             if Files::is_draft(&path) {
-                fs::remove_file(path)?;
+                Files::real().remove(&path)?;
             } else if path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(VIEW)) {
-                fs::remove_dir_all(path)?;
+                Files::real().remove_all(&path)?;
             }
         }
         Ok(())
     }
 
     pub fn put(&self, path: &Path, offset: u64, bytes: &[u8]) -> anyhow::Result<()> {
-        let path = within(&self.0.0, path)?;
-        fs::create_dir_all(path.parent().expect("it is within a folder"))?;
-        let file = OpenOptions::new().write(true).create(true).truncate(false).open(path)?;
-        ensure!(file.metadata()?.len() >= offset, "a staged file has lost its end");
-        file.write_all_at(bytes, offset)?;
-        Ok(file.set_len(offset + bytes.len() as u64)?)
+        Ok(Files::real().write_from(&within(&self.0.0, path)?, offset, bytes)?)
     }
 
     /// Has the new program do [`check_here`].
@@ -98,13 +93,14 @@ impl Staging {
         let staged: toml::Table = toml::from_str(&keys::read_text(&self.0.config())?)?;
         let folder = staged.get("keys").and_then(toml::Value::as_str).map(Path::new);
         ensure!(folder == Some(&config.keys), "`keys` must stay {:?}", config.keys);
+        Editions::check_keeps_out(&config.keys_folder(), &self.keys())?;
         let has_a_gate =
             config.gates().any(|(gate, _)| machine.is_none_or(|it| it == config.parts[&gate].machine));
         for name in certificate::files_to_keep(&config.keys_folder(), &self.keys(), has_a_gate) {
             adopt(&config.keys_folder().join(name), &self.keys().join(name))?;
         }
         let running = self.0.0.join("running.toml");
-        fs::write(&running, toml::to_string(config)?)?;
+        Files::real().write_from(&running, 0, toml::to_string(config)?.as_bytes())?;
         let mut command = process::child(program);
         command
             .arg("check-staged")
@@ -136,11 +132,13 @@ impl Staging {
         if self.0.disks().try_exists()? {
             let old = Files::real().list(&home.disks()).unwrap_or_default();
             match old.iter().filter_map(|it| Stamp::lineage_in(it)).map(|it| it.generation).max() {
-                Some(generation) => {
-                    fs::rename(home.disks(), unused(home.0.join(format!("parts.generation-{generation}"))))?
-                }
+                Some(generation) => Files::real()
+                    .system()
+                    .rename(&home.disks(), &unused(home.0.join(format!("parts.generation-{generation}"))))?,
                 None if old.iter().all(|it| fs::remove_dir(it).is_ok()) => {}
-                None => fs::rename(home.disks(), unused(home.0.join("parts.unstamped")))?,
+                None => {
+                    Files::real().system().rename(&home.disks(), &unused(home.0.join("parts.unstamped")))?
+                }
             }
             Files::real().rename(&self.0.disks(), &home.disks())?;
         }
@@ -176,7 +174,7 @@ pub fn adopt_keys(from: &Path, to: &Path) -> io::Result<()> {
     }
     let mut gone =
         Files::real().list(to)?.into_iter().filter(|key| is_a_members(key) && !keys.contains(&at(from, key)));
-    gone.try_for_each(|key| unless_absent(fs::remove_file(key)))
+    gone.try_for_each(|key| unless_absent(Files::real().remove(&key)))
 }
 
 /// Whether this program could start a machine's parts from the `staged` file, beside those that are `running`. Without a
@@ -318,5 +316,23 @@ mod tests {
                 .map(|it| fs::read_to_string(staging.keys().join(it)).unwrap());
             assert_eq!(staged, expected);
         }
+    }
+
+    #[test]
+    fn keys_from_before_a_replacement_are_refused_and_a_new_authoritys_are_not() {
+        let (top, size) = (tempfile::tempdir().unwrap(), Size::for_this_computer(4, 100));
+        let home = Home(top.path().into());
+        let (mut config, staging) = (Config::new(home.config(), size.layout()), Staging::of(&home));
+        config.place(size, Ports::local()).unwrap();
+        keys::make_missing(&config).unwrap();
+        let older = fs::read(config.keys_folder().join(keys::AUTHORITY)).unwrap();
+        keys::replace(&config, &["gate-1".parse().unwrap()]).unwrap();
+        staging.begin(&home, &config, false).unwrap();
+        let staged = Config { path: staging.0.config(), ..config.clone() };
+        staged.save().and_then(|()| keys::make_missing(&staged)).unwrap();
+        staging.check("true".as_ref(), &config, None).unwrap();
+        fs::write(staging.keys().join(keys::AUTHORITY), older).unwrap();
+        let refusal = staging.check("true".as_ref(), &config, None).unwrap_err().to_string();
+        assert!(refusal.contains("those of gate-1 were replaced"), "{refusal}");
     }
 }

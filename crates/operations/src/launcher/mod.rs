@@ -22,7 +22,7 @@ pub use rustix::process::Signal;
 
 pub use self::child::{Child, Usage};
 pub use self::cores::Cores;
-pub use self::supervise::{Interrupt, Supervisor};
+pub use self::supervise::{Interrupt, Supervisor, outlive_the_terminal};
 
 const STOP_WITHIN: Duration = Duration::from_secs(3);
 /// Ticks stand still meanwhile.
@@ -49,6 +49,8 @@ pub struct Launcher {
     running: BTreeMap<Address, Child>,
     /// Parts that have disks are stopped, and none is started.
     is_halted: bool,
+    /// No part at all is started, as the files are being replaced.
+    is_cleared: bool,
     /// By runs that are over.
     used: BTreeMap<Address, Usage>,
 }
@@ -66,6 +68,7 @@ impl Launcher {
             flags,
             running: BTreeMap::new(),
             is_halted: false,
+            is_cleared: false,
             used: BTreeMap::new(),
         }
     }
@@ -82,7 +85,7 @@ impl Launcher {
 
     /// Does nothing if it is running, or halted.
     pub fn start(&mut self, part: Address) -> anyhow::Result<()> {
-        if !(self.running.contains_key(&part) || self.is_halted && part.has_disk()) {
+        if !(self.running.contains_key(&part) || self.is_cleared || self.is_halted && part.has_disk()) {
             let mut command = process::child(&self.program);
             command.arg("run").arg(part.to_string());
             command.envs(self.config.parts.get(&part).map(|post| (OWN_POST, &post.inner)));
@@ -126,6 +129,7 @@ impl Launcher {
 
     /// Stops the parts that have disks where they are, or lets them go on.
     pub fn set_halted(&mut self, is_halted: bool) {
+        self.is_cleared &= is_halted;
         if std::mem::replace(&mut self.is_halted, is_halted) != is_halted {
             let with_disks = self.running.iter().filter(|(part, _)| part.has_disk());
             with_disks
@@ -163,8 +167,10 @@ impl Launcher {
         self.stop_by(Signal::INT, STOP_WITHIN);
     }
 
-    /// Kills every part, but gives gates a moment to hang up, so that their players dial again at once.
+    /// Kills every part, but gives gates a moment to hang up, so that their players dial again at once. None starts
+    /// until the halt is ended.
     pub fn clear(&mut self) {
+        self.is_cleared = true;
         for (part, child) in &self.running {
             child.signal(if matches!(part, Address::Gate(_)) { Signal::INT } else { Signal::KILL });
         }

@@ -11,7 +11,7 @@ use quayside_host::keys::{Editions, edition_held};
 use quayside_host::membership::Stamp;
 use quayside_host::misuse;
 use quayside_server::shell::DRAIN_WITHIN;
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use super::{Launcher, STOP_WITHIN, Signal, sims_last};
 
@@ -39,6 +39,11 @@ impl Interrupt {
     pub fn asks_to_drain(&self) -> bool {
         self.0.load(SeqCst) == SIGTERM as usize
     }
+}
+
+/// For a process that a show depends on. It would otherwise end without a word when the shell that started it does.
+pub fn outlive_the_terminal() -> io::Result<()> {
+    signal_hook::flag::register(SIGHUP, Arc::default()).map(drop)
 }
 
 pub struct Supervisor {

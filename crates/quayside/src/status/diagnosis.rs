@@ -267,20 +267,21 @@ impl Diagnosis<'_> {
         Some(problem + &self.way_on(group).filter(|_| waits_for_witnesses).unwrap_or_default())
     }
 
-    /// For a group of which most run, and wait to hear from the rest.
+    /// For a group of which most run, and wait to hear from the rest. Nothing shows that those will not come, so it
+    /// gives no command that can lose data.
     fn way_on(&self, group: Group) -> Option<String> {
         let is_absent =
             |part: &Address| self.parts.get(part).is_some_and(|it| !it.is_some_and(|it| it.healthy));
         let absent = Vec::from_iter(self.config.layout.replicas_of(group).filter(is_absent));
-        let (machine, file) = (self.config.parts[absent.first()?].machine.0, self.config.path.display());
+        let machine = self.config.parts[absent.first()?].machine.0;
         Some(if absent.len() == 1 && self.config.layout.replicas == 5 && self.config.disks_never_roll_back {
             format!(
                 ". They go on without machine {machine} after 10 s, unless more than one of their disks is seen to be old"
             )
         } else {
             format!(
-                ". If machine {machine} is gone for good, and no other's disk has been emptied or put back from a backup, run \
-                 `quayside repair --config {file} --machine {machine} --host NEW_HOST --no-disk-is-old`"
+                ". They wait for machine {machine}, which may only be starting. Start it if it is off. Only if it has been \
+                 destroyed, read docs/repair.md on a power cut"
             )
         })
     }
@@ -498,13 +499,13 @@ mod tests {
     }
 
     #[test]
-    fn a_group_of_three_that_waits_for_a_machine_gives_the_command_that_replaces_it() {
-        let (waiting, command): (Change, _) =
-            (("control", |it| it.unproven = true), "--machine 2 --host NEW_HOST --no-disk-is-old");
-        assert!(problems(&[STOPPED, waiting, gone("control-2")]).contains(command));
+    fn a_group_of_three_that_waits_for_a_machine_names_it_and_offers_no_repair() {
+        let waiting: Change = ("control", |it| it.unproven = true);
+        let said = problems(&[STOPPED, waiting, gone("control-2")]);
+        assert!(said.contains("They wait for machine 2") && !said.contains("--no-disk-is-old"), "{said}");
         let lost: Change = ("control", |it| it.waits = Some(STOPPED_FOR_LOSS.into()));
         for other in [lost, gone("control-1")] {
-            assert!(!problems(&[STOPPED, waiting, gone("control-2"), other]).contains("quayside repair"));
+            assert!(!problems(&[STOPPED, waiting, gone("control-2"), other]).contains("They wait for"));
         }
     }
 

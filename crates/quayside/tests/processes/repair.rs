@@ -516,6 +516,42 @@ fn a_world_that_is_restored_after_a_repair_starts_with_the_files_that_its_machin
 }
 
 #[test]
+fn a_world_that_is_restored_with_the_file_from_before_a_takeover_runs_where_that_file_says() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    let top = machines.top.path().to_owned();
+    machines.kill(2);
+    machines.boot(3);
+    machines.see_move(3, 3);
+    wait_until("the move is known", || {
+        fs::read_to_string(machines.disk(0).join("moves.json")).is_ok_and(|it| it.contains("shard0-2"))
+    });
+    machines.boot(2);
+    machines.see_move(2, 3);
+    machines.become_whole();
+    wait_until("there is history", || quayside(&top, "replay store").status.success());
+    for machine in [0, 1, 2, 3] {
+        machines.kill(machine);
+        fs::remove_dir_all(machines.disk(machine).join("parts")).unwrap();
+    }
+    succeed(&top, "restore --store store --data show --take-over");
+    machines.start_with_the_gathered_folders();
+}
+
+#[test]
+fn no_machine_that_runs_is_given_up_for_dead_and_none_ends_with_its_terminal() {
+    let (_turn, mut machines) = (take_turn(), Machines::start());
+    machines.running[2].as_ref().unwrap().signal(quayside_operations::launcher::Signal::HUP);
+    let repair = format!(
+        "repair --config show/cluster.toml --machine 2 --host {} --no-disk-is-old",
+        machines.hosts[5]
+    );
+    let said = String::from_utf8(quayside(machines.top.path(), &repair).stderr).unwrap();
+    assert!(said.contains("machine 2 runs"), "{said}");
+    machines.become_whole();
+    assert_eq!(machines.running[2].as_mut().unwrap().ended(), None);
+}
+
+#[test]
 fn a_world_that_is_upgraded_after_a_repair_starts_with_the_files_that_its_machines_have() {
     let (_turn, mut machines) = (take_turn(), Machines::start());
     machines.kill(2);

@@ -13,6 +13,7 @@ use quayside_cluster::protocol::address::MachineId;
 use quayside_formats::Format;
 use quayside_host::clock::wall_time;
 use quayside_host::config::StorePlace;
+use quayside_host::files::Files;
 use quayside_host::home::Home;
 use quayside_host::http::{self, Reply, Request, Route};
 use quayside_host::keys::access::Verifier;
@@ -323,6 +324,7 @@ impl Desk {
             programs: self.allowed_programs().into_keys().collect(),
             accepts_programs: self.accepts_programs,
             authority: sha256(&self.config().keys_folder().join(keys::AUTHORITY))?,
+            ticket_key: keys::public_ticket_key(&self.config()).ok(),
         })
     }
 
@@ -360,7 +362,7 @@ impl Desk {
         let (sent, trust) = (staging.0.0.join(PROGRAM), self.trust()?);
         if sent.exists() && self.accepts_programs {
             programs::install(&self.home, &sent, &change.program)?;
-            fs::remove_file(sent)?;
+            Files::real().remove(&sent)?;
         }
         let program = self.allowed_programs().remove(&change.program);
         let program =

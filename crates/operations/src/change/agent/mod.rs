@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
-use std::{fs, io, thread};
+use std::{io, thread};
 
 use anyhow::{Context, ensure};
 use quayside_cluster::protocol::address::MachineId;
@@ -21,7 +21,7 @@ use quayside_host::home::Home;
 use quayside_host::process::THIS_PROGRAM;
 
 use self::desk::{Desk, HaltRequest};
-pub use self::readiness::ask_spares;
+pub use self::readiness::{ask_spares, has_a_supervisor_running};
 use super::decision::Outcome;
 use super::draft::Draft;
 use super::ledger::{Entry, Ledger};
@@ -34,6 +34,9 @@ use crate::launcher::{Launcher, Supervisor};
 pub const SWITCHED: &str = "QUAYSIDE_SWITCHED";
 /// Likewise. It is `true` if that supervisor knows that the new disks have never run.
 const DISKS_ARE_NEW: &str = "QUAYSIDE_DISKS_ARE_NEW";
+
+/// While the disk refuses a change that has been decided.
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// What a supervisor must do next.
 pub enum Turn {
@@ -51,6 +54,8 @@ pub struct Agent {
     halt: Option<HaltRequest>,
     /// Of the last switch. One that has started since the vote cannot tell: its whole folder may be a backup from that moment.
     disks_are_new: bool,
+    /// When the open change could last not be carried out.
+    failed: Option<Instant>,
 }
 
 impl Agent {
@@ -60,7 +65,13 @@ impl Agent {
         let (mut ledger, staging) = (Ledger::load(home)?, Staging::of(home));
         warn_if_left(staging.sweep_beside());
         match &ledger.open {
-            Some(open) if open.ballot.outcome.is_some() => carry_out(&mut ledger, home, config)?,
+            Some(open) if open.ballot.outcome.is_some() => {
+                let switches = open.change.switches && open.ballot.outcome == Some(Outcome::Go);
+                // Without a switch the parts can run by either file, and [`Agent::tend`] goes on trying.
+                while carry_out(&mut ledger, home, config).inspect_err(warn_of_delay).is_err() && switches {
+                    thread::sleep(TRY_AGAIN_AFTER);
+                }
+            }
             Some(_) => {}
             // The folder is made before the ledger opens a change, and removed after it has closed it.
             None => warn_if_left(staging.discard()),
@@ -84,15 +95,17 @@ impl Agent {
         let desk = Desk::open(launcher, machine, build, accepts_programs, wake)?;
         // A power cut may have taken the marker.
         if desk.ledger().open.as_ref().is_some_and(|it| it.halted.is_some()) {
-            fs::write(launcher.home.halt_marker(), [])?;
+            // Either way this supervisor starts no part that has a disk.
+            _ = mark_halt(&launcher.home)
+                .inspect_err(|error| tracing::warn!("cannot mark the halt: {error}"));
             launcher.set_halted(true);
         } else {
-            unless_absent(fs::remove_file(launcher.home.halt_marker()))?;
+            unless_absent(Files::real().remove(&launcher.home.halt_marker()))?;
         }
         if std::env::var_os(DISKS_ARE_NEW).is_some_and(|it| it == "true") {
             launcher.never_started = desk.parts();
         }
-        Ok(Agent { desk, wakings, halt: None, disks_are_new: false })
+        Ok(Agent { desk, wakings, halt: None, disks_are_new: false, failed: None })
     }
 
     /// For the program that this process becomes after a switch. It finds `note` under [`SWITCHED`].
@@ -128,7 +141,7 @@ impl Agent {
         self.desk.outdated().forget_the_restarted(|part| Some(launcher.child(part)?.started));
     }
 
-    /// If it fails, the supervisor must end. Its next start goes on from there.
+    /// A change that the disk refuses stays open, and is tried again. Meanwhile the parts run on, unless it is a switch.
     pub fn tend(&mut self, launcher: &mut Launcher) -> anyhow::Result<Turn> {
         self.desk.follow_moves(&launcher.config);
         if let Some(HaltRequest { opened, done }) = self.halt.take() {
@@ -138,12 +151,14 @@ impl Agent {
         let Some(decided) = self.desk.ledger().open.as_ref().and_then(decided) else {
             return Ok(Turn::CarryOn);
         };
-        if decided == (Outcome::Go, true) {
+        if self.failed.is_some_and(|then| then.elapsed() < TRY_AGAIN_AFTER) {
+            return Ok(Turn::CarryOn);
+        } else if decided == (Outcome::Go, true) {
             launcher.clear();
             self.disks_are_new = self.desk.has_got_ready();
         }
         let (home, path) = (launcher.home.clone(), launcher.config.path.clone());
-        let program = self.desk.close(|ledger| {
+        let closed = self.desk.close(|ledger| {
             carry_out(ledger, &home, &path)?;
             // After a switch it may be a file that only the new program can read.
             if let (Outcome::Go, Ok(config)) =
@@ -154,7 +169,9 @@ impl Agent {
                 self.forget_the_restarted(launcher);
             }
             Ok((launcher.config.clone(), ledger.program.clone()))
-        })?;
+        });
+        self.failed = closed.as_ref().inspect_err(|error| warn_of_delay(error)).err().map(|_| Instant::now());
+        let Ok(program) = closed else { return Ok(Turn::CarryOn) };
         launcher.set_halted(false);
         if decided == (Outcome::Go, true) {
             launcher.never_started = if self.disks_are_new { self.desk.parts() } else { Vec::new() };
@@ -169,7 +186,7 @@ impl Agent {
     /// A part that has started lately may be about to find its folder taken, by a process that would then run on.
     fn halt(&self, launcher: &mut Launcher, opened: Instant) -> anyhow::Result<()> {
         ensure!(self.is_changing(), "it has given the change up");
-        fs::write(launcher.home.halt_marker(), [])?;
+        mark_halt(&launcher.home)?;
         launcher.set_halted(true);
         let deadline = Instant::now() + SILENCE;
         for part in self.desk.parts().into_iter().filter(|part| part.has_disk()) {
@@ -183,6 +200,14 @@ impl Agent {
         }
         Ok(())
     }
+}
+
+fn mark_halt(home: &Home) -> io::Result<()> {
+    Files::real().write_from(&home.halt_marker(), 0, &[])
+}
+
+fn warn_of_delay(error: &anyhow::Error) {
+    tracing::warn!("the change has been decided, and waits until this machine's disk takes it: {error:#}");
 }
 
 /// Does to the files what the open change's outcome says. After a crash it is simply done again.

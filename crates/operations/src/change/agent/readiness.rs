@@ -38,3 +38,13 @@ pub fn ask_spares(config: &Config, operator_token: &str) -> BTreeMap<MachineId, 
     };
     at_once(&config.spares, |spare| (spare.machine, ask(spare.machine))).into_iter().collect()
 }
+
+/// Whether a supervisor answers with that machine's certificate.
+pub fn has_a_supervisor_running(config: &Config, machine: MachineId) -> bool {
+    let Some(address) = config.supervisors.get(&machine).filter(|_| !config.is_on_one_computer()) else {
+        return false;
+    };
+    keys::monitor_client(config)
+        .and_then(|tls| Line::new(machine, address, &tls).get::<String>("/challenge", ""))
+        .is_ok()
+}

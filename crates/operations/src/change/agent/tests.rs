@@ -1,9 +1,10 @@
 //! A supervisor is killed after each of its writes for a change, and starts again.
 
 use std::collections::BTreeMap;
+use std::fs;
 
 use quayside_cluster::protocol::lineage::{Lineage, StartId, WorldId};
-use quayside_host::config::Size;
+use quayside_host::config::{Ports, Size};
 use quayside_host::membership::Stamp;
 
 use super::*;
@@ -112,4 +113,51 @@ fn a_machine_that_is_killed_after_any_write_of_a_switch_has_one_generation_and_n
 #[test]
 fn a_machine_that_is_killed_while_it_goes_back_has_one_generation_and_nothing_staged() {
     kill_after_each(&[&UNTIL_IT_IS_READY[..], &CLOSING].concat(), Outcome::Back);
+}
+
+#[test]
+fn a_damaged_ledger_keeps_a_machine_down_only_in_a_switch() {
+    for (writes, starts) in [(1, true), (UNTIL_IT_IS_READY.len(), false)] {
+        let top = tempfile::tempdir().unwrap();
+        let home = Home(top.path().into());
+        furnish(&home, 1);
+        UNTIL_IT_IS_READY[..writes].iter().for_each(|(_, write)| write(&home));
+        Files::real().write_from(&home.changes().join("ledger.json"), 0, b"{\"open\": nu").unwrap();
+        let recovered = Agent::recover(&home, &home.config());
+        assert_eq!(home.changes().join("ledger.json.damaged").exists(), starts);
+        match recovered {
+            Ok(program) => assert!(starts && program.is_none() && Ledger::load(&home).is_ok()),
+            Err(why) => assert!(!starts && why.to_string().contains("parts as it is"), "{why}"),
+        }
+        assert_eq!(Stamp::lineage_in(&home.disks().join("control-0")).unwrap().generation, 1);
+    }
+}
+
+#[test]
+fn a_change_that_the_disk_refuses_after_the_vote_ends_no_supervisor_and_is_made_once_it_can_be() {
+    let (top, size) = (tempfile::tempdir().unwrap(), Size::for_this_computer(3, 100));
+    let (home, staging) = (Home(top.path().into()), Staging::of(&Home(top.path().into())));
+    let mut config = Config::new(home.config(), size.layout());
+    config.place(size, Ports::local()).unwrap();
+    config.save().and_then(|()| quayside_host::keys::make_missing(&config)).unwrap();
+    staging.begin(&home, &config, false).unwrap();
+    Config { path: staging.0.config(), capacity: Some(20), ..config.clone() }.save().unwrap();
+    staging.put("keys/new.key".as_ref(), 0, b"new").unwrap();
+    open(&home);
+    amend(&home, |it| it.open.as_mut().unwrap().change.switches = false);
+    mark(&home, |it| it.learn(Some(Outcome::Go)));
+    // No file can take a folder's place.
+    let obstacle = config.keys_folder().join("new.key");
+    fs::create_dir(&obstacle).unwrap();
+
+    assert_eq!(Agent::recover(&home, &home.config()).unwrap(), None);
+    let mut launcher = Launcher::new("none".as_ref(), config, home);
+    let mut agent = Agent::start(&mut launcher, None, "test", false).unwrap();
+    assert!(matches!(agent.tend(&mut launcher).unwrap(), Turn::CarryOn));
+    assert!(agent.is_changing() && launcher.config.capacity.is_none());
+
+    fs::remove_dir(obstacle).unwrap();
+    agent.failed = None;
+    assert!(matches!(agent.tend(&mut launcher).unwrap(), Turn::Refiled));
+    assert!(!agent.is_changing() && launcher.config.capacity == Some(20));
 }

@@ -16,13 +16,13 @@ use quayside_cluster::protocol::address::MachineId;
 use quayside_host::config::{Moves, Resized};
 use quayside_host::home::Home;
 use quayside_host::process::at_once;
-use quayside_host::{Config, bundles, keys, misuse};
+use quayside_host::{Config, Misuse, bundles, keys, misuse};
 
 pub use self::steps::Step;
 use super::decision::Outcome;
 use super::draft::{Draft, Originals, has_unfinished_draft};
 use super::ledger::{ask_voters, ballot_path};
-use super::line::{Line, Signed};
+use super::line::{Line, NoAnswer, Signed};
 use super::orders::{Build, Change, Description, Order};
 use super::plan::{Plan, file_in_force, supervisor_of};
 use super::programs::sha256;
@@ -106,6 +106,9 @@ impl Conductor {
         });
         let in_force = file_in_force(replies.iter().filter_map(|(_, it)| Some(&it.as_ref().ok()?.0)));
         let running = replies.iter().filter(|(_, reply)| reply.is_ok()).map(|it| it.0).collect();
+        if wish.players.is_some() {
+            replies.iter().try_for_each(|(machine, reply)| check_is_off_or_of_use(*machine, reply))?;
+        }
         let Wanted { new, text, moves, resized } = written.wanted(&wish, in_force.as_ref(), &running)?;
         let with_parts = Vec::from_iter(new.machines().into_iter().map(|it| supervisor_of(&new, it)));
         if let Some(MachineId(machine)) = with_parts.iter().find(|it| !new.supervisors.contains_key(it)) {
@@ -148,7 +151,8 @@ impl Conductor {
         };
         let conductor =
             Conductor { wish, text, resized, originals, token, lines, found, plan, change, _lock };
-        conductor.check_programs(&build).map(|()| conductor)
+        conductor.check_programs(&build)?;
+        watching::check_others_take_over(&conductor.plan, conductor.old_file()).map(|()| conductor)
     }
 
     /// What would change, in words.
@@ -173,6 +177,12 @@ impl Conductor {
             let is_only_here = |public: &&str| other.gates().all(|it| it.1 != *public);
             one.gates().map(|it| it.1).filter(is_only_here).collect()
         })
+    }
+
+    /// The idle machines that have not answered, if the change gives the others keys without which they are of no use.
+    pub fn left_with_old_keys(&self) -> Vec<MachineId> {
+        let absent = self.plan.new.supervisors.keys().copied().filter(|it| !self.found.contains_key(it));
+        absent.filter(|_| self.wish.new_authority).collect()
     }
 
     /// Whether ticks would stand still for it.
@@ -211,6 +221,17 @@ impl Conductor {
     fn own_home(&self, machine: MachineId) -> Option<Home> {
         let here = Path::new(".").join(self.plan.new.beside("")).canonicalize().ok();
         here.filter(|here| *here == self.found[&machine].data && self.plan.new.is_on_one_computer()).map(Home)
+    }
+}
+
+/// A crowd must not be laid out without a machine that the operator has switched on for it.
+fn check_is_off_or_of_use<T>(MachineId(machine): MachineId, reply: &anyhow::Result<T>) -> Result<(), Misuse> {
+    match reply {
+        Err(error) if !error.is::<NoAnswer>() => Err(misuse!(
+            "machine {machine} runs, but takes no orders ({error:#}). If it was off when the keys were changed, copy it its \
+             bundle, and restart it. Or switch it off"
+        )),
+        _ => Ok(()),
     }
 }
 
@@ -355,6 +376,13 @@ pub fn finish_earlier_change(config: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// The same for one that moves parts. No `change` with these keys is at work, or can begin, while the file is open.
+pub fn keep_changes_out(config: &Path) -> anyhow::Result<File> {
+    let config = Config::load(config)?;
+    let lock = lock(&config)?;
+    finish_draft(&config).map(|()| lock)
+}
+
 const UNDECIDED: &str = "start the machines that had the control replicas, and they will settle it";
 
 /// Gives what [`Draft::adopt`] has kept.
@@ -410,5 +438,31 @@ mod tests {
             Written::read(&wish).unwrap().wanted(&wish, None, &BTreeSet::new()).unwrap().new.supervisors,
             next.supervisors
         );
+    }
+
+    #[test]
+    fn a_machine_that_runs_with_another_authority_is_not_taken_for_one_that_is_off() {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [ours, old] = folders.each_ref().map(|top| {
+            let mut config =
+                Config::new(top.path().join("cluster.toml"), Size::for_this_computer(4, 100).layout());
+            config.supervise(&["127.0.0.1".into()], 7000);
+            keys::make_missing(&config).map(|()| config).unwrap()
+        });
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, machine) = (listener.local_addr().unwrap().to_string(), MachineId(0));
+        let tls = keys::Credentials::load(&old.keys_folder(), "machine-0").unwrap().monitor;
+        let server = std::thread::spawn(move || {
+            rustls::ServerConnection::new(tls)
+                .unwrap()
+                .complete_io(&mut listener.accept().unwrap().0)
+                .unwrap_err()
+        });
+        let reply =
+            |address| Signed::open(Line::new(machine, address, &keys::monitor_client(&ours).unwrap()), "", 1);
+        let refusal = check_is_off_or_of_use(machine, &reply(&address)).unwrap_err().to_string();
+        assert!(refusal.contains("machine 0 runs") && refusal.contains("bundle"), "{refusal}");
+        server.join().unwrap();
+        assert!(check_is_off_or_of_use(machine, &reply(&address)).is_ok());
     }
 }

@@ -189,7 +189,7 @@ impl Conductor {
     }
 
     /// With the operator's keys.
-    fn old_file(&self) -> Config {
+    pub(super) fn old_file(&self) -> Config {
         Config { keys: self.plan.new.keys.clone(), ..self.plan.old.clone() }
     }
 

@@ -10,12 +10,14 @@ use quayside_host::Config;
 use quayside_host::keys::access::viewer_token;
 use quayside_server::Operator;
 use quayside_server::ask::Monitors;
+use quayside_server::monitor::Status;
 use quayside_server::operator::is_not_done;
 use quayside_wire::TICK;
 use quayside_world::Tick;
 use serde_json::Value;
 
 use super::PATIENCE;
+use crate::change::orders::SILENCE;
 use crate::change::plan::Plan;
 
 pub fn until<T>(patience: Duration, mut found: impl FnMut() -> Option<T>) -> Option<T> {
@@ -74,6 +76,23 @@ impl Directors {
     pub fn see_pass(&self, field: &str, mut least: Option<Tick>, patience: Duration) -> bool {
         until(patience, || self.tell(field).filter(|&tick| tick > *least.get_or_insert(tick))).is_some()
     }
+}
+
+/// `old` is the file of the cluster that runs. A part that has just started, or is busy, is given a moment to say that it works.
+pub fn check_others_take_over(plan: &Plan, old: Config) -> anyhow::Result<()> {
+    if plan.switches {
+        return Ok(());
+    }
+    let (operator, mut outcome) = (Operator::new(old)?, Ok(()));
+    let works = |part: Address| {
+        let is_well = |it: Status| it.ready && !it.going || matches!(part, Address::Archive(_)) && it.healthy;
+        plan.old.parts[&part].monitor.is_none() || operator.status(part).is_ok_and(is_well)
+    };
+    until(5 * SILENCE, || {
+        outcome = plan.check_others_take_over(works);
+        outcome.is_ok().then_some(())
+    });
+    Ok(outcome?)
 }
 
 /// For a change with no switch, once every machine has the new file: waits for the new parts, and restarts the altered ones in turn.

@@ -4,10 +4,12 @@
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::discriminant;
 
 use quayside_cluster::protocol::address::{Group, MachineId, ReplicaId};
 use quayside_cluster::{Address, Layout};
 use quayside_host::config::{Moves, Sharing, StorePlace};
+use quayside_host::process::at_once;
 use quayside_host::{Config, Misuse, keys, misuse};
 use quayside_server::operator::has_a_stand_in;
 
@@ -46,6 +48,9 @@ impl Plan {
         let authority = sha256(&new.keys_folder().join(keys::AUTHORITY));
         let has_old_keys = |it: &Description| authority.as_ref().is_ok_and(|ours| *ours != it.authority);
         differences.extend(found.values().any(has_old_keys).then(|| "replaced keys".into()));
+        let ticket_key = keys::public_ticket_key(&new).ok();
+        let has_another = |it: &Description| it.ticket_key.is_some() && it.ticket_key != ticket_key;
+        differences.extend(found.values().any(has_another).then(|| "another tickets.pub".into()));
         let stay = Vec::from_iter(
             old.parts.iter().filter_map(|(&part, was)| Some((part, was, new.parts.get(&part)?))),
         );
@@ -100,23 +105,69 @@ impl Plan {
             plan.differences.push(format!("restart {} with no other part to take over", list(&alone)));
         }
         plan.cover_departures();
+        plan.cover_new_addresses();
         plan.check().map(|()| plan)
     }
 
     /// A part that is moved or removed ends when its machine gets the new file, before any new one is ready. So without a
     /// switch, those that stay where they are must be able to carry the show.
     fn cover_departures(&mut self) {
+        let (stay, leave) = self.those_that_stay_and_leave();
+        if !(self.switches || self.can_carry_the_show(&stay) || leave.is_empty()) {
+            self.switches = true;
+            self.differences.push(format!("end {} with no other part to take over", list(&leave)));
+        }
+    }
+
+    /// A part that starts knows only the new file, so it finds no other that has yet to take up its new `inner`. Among
+    /// parts of one kind that does no harm, as each has its turn only while the others can do without it.
+    fn cover_new_addresses(&mut self) {
+        let has_another = |part: &Address| self.old.parts[part].inner != self.new.parts[part].inner;
+        let readdressed = Vec::from_iter(self.restarts.iter().copied().filter(has_another));
+        let kind = |part: Address| {
+            (discriminant(&part), if let Address::Log(group, _) = part { Some(group) } else { None })
+        };
+        let mut starting = self.restarts.iter().copied().chain(self.newcomers());
+        let is_needed = starting.any(|part| readdressed.iter().any(|&it| kind(it) != kind(part)));
+        drop(starting);
+        if is_needed && !self.switches {
+            self.switches = true;
+            self.differences
+                .push(format!("start other parts that must find {} at new addresses", list(&readdressed)));
+        }
+    }
+
+    fn those_that_stay_and_leave(&self) -> (Vec<Address>, Vec<Address>) {
         let stays = |part: &Address| {
             self.new.parts.get(part).is_some_and(|is| is.machine == self.old.parts[part].machine)
         };
-        let (stay, leave): (Vec<_>, Vec<_>) = self.old.parts.keys().copied().partition(stays);
-        let steppers = stay.iter().filter(|it| matches!(it, Address::Sim(_) | Address::Archive(_)));
-        let goes_on = stay.iter().any(|it| matches!(it, Address::Gate(_)))
-            && stay.iter().any(|it| matches!(it, Address::Sim(_)))
-            && BTreeSet::from_iter(steppers.map(|it| self.old.parts[it].machine)).len() > 1;
-        if !(self.switches || goes_on || leave.is_empty()) {
-            self.switches = true;
-            self.differences.push(format!("end {} with no other part to take over", list(&leave)));
+        self.old.parts.keys().copied().partition(stays)
+    }
+
+    fn can_carry_the_show(&self, parts: &[Address]) -> bool {
+        let steppers = parts.iter().filter(|it| matches!(it, Address::Sim(_) | Address::Archive(_)));
+        parts.iter().any(|it| matches!(it, Address::Gate(_)))
+            && parts.iter().any(|it| matches!(it, Address::Sim(_)))
+            && parts.iter().any(|it| matches!(it, Address::Director(_)))
+            && BTreeSet::from_iter(steppers.map(|it| self.old.parts[it].machine)).len() > 1
+    }
+
+    /// The file does not say which parts are drained or down. It is no fault to end parts of a show that has stopped anyway.
+    pub fn check_others_take_over(&self, works: impl Fn(Address) -> bool + Sync) -> Result<(), Misuse> {
+        let (mut stay, leave) = self.those_that_stay_and_leave();
+        if self.switches || leave.is_empty() {
+            return Ok(());
+        }
+        let working = at_once(self.old.parts.keys(), |&part| works(part).then_some(part));
+        let working = Vec::from_iter(working.into_iter().flatten());
+        let idle = Vec::from_iter(stay.extract_if(.., |it| !working.contains(it)));
+        match self.can_carry_the_show(&working) && !self.can_carry_the_show(&stay) {
+            true => Err(misuse!(
+                "too few other parts are ready to take over from {}; restart {} first, and see `quayside status`",
+                list(&leave),
+                list(&idle)
+            )),
+            false => Ok(()),
         }
     }
 

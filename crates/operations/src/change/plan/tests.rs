@@ -35,6 +35,7 @@ fn plan_from(files: [&Config; 3], outdated: &[&str], new: Config) -> Result<Plan
         programs: Vec::new(),
         accepts_programs: false,
         authority: String::new(),
+        ticket_key: None,
     };
     let found =
         (0..).map(MachineId).zip(files).map(|(machine, file)| (machine, describe(machine, file))).collect();
@@ -235,5 +236,48 @@ fn a_switch_ends_the_moves_that_machines_remember_and_no_other_change_does() {
         plan.mark_generation();
         plan.new.follow(&moved.moves());
         assert_eq!(plan.new.parts[&part].machine, MachineId(machine));
+    }
+}
+
+#[test]
+fn no_part_is_ended_that_only_a_drained_or_dead_one_could_take_over_from() {
+    for (gone, other) in [("gate-1", "gate-0"), ("sim-1", "sim-0")] {
+        let plan = plan(&cluster(2, 2), &[], |new| _ = new.parts.remove(&gone.parse().unwrap()));
+        let without = |down: &[&str]| plan.check_others_take_over(|part| !down.contains(&&*part.to_string()));
+        assert!(without(&[]).is_ok() && without(&[gone]).is_ok() && without(&[gone, other]).is_ok());
+        let refusal = without(&[other]).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("from {gone}; restart {other} first")), "{refusal}");
+    }
+}
+
+#[test]
+fn to_move_every_director_at_once_takes_a_switch() {
+    for (moved, switches) in [(2, false), (3, true)] {
+        let mut old = cluster(3, 3);
+        old.supervise(&["a", "b", "c"].map(String::from), 7000);
+        let plan = plan(&old, &[], |new| {
+            for nth in 0..moved {
+                let post = post(new, &format!("director-{nth}"));
+                (post.machine.0, post.inner) = (3 + nth, format!("new{nth}:7000"));
+            }
+        });
+        assert_eq!(plan.switches, switches, "{:?}", plan.differences);
+    }
+}
+
+#[test]
+fn new_inner_ports_take_a_switch_if_a_part_of_another_kind_would_look_for_them_too_soon() {
+    for (kinds, capacity, switches) in
+        [(&["archive"][..], None, false), (&["archive", "sim"], None, true), (&["archive"], Some(9), true)]
+    {
+        let plan = plan(&cluster(3, 3), &[], |new| {
+            new.capacity = capacity;
+            let posts = new
+                .parts
+                .iter_mut()
+                .filter(|(part, _)| kinds.iter().any(|it| part.to_string().starts_with(it)));
+            posts.for_each(|(_, post)| post.inner = post.inner.replace(":70", ":75"));
+        });
+        assert_eq!(plan.switches, switches, "{:?}", plan.differences);
     }
 }

@@ -115,7 +115,7 @@ The hunt went on to 20,040 fresh seeds. 16,570 were mixed ones on b4fa386e, and 
 | 2005706, 2011901, 2013017, and probably 2015139 | The oracle's | A body that is leaving at a switch is left out of the opening, and no tick says so | Mended |
 | 2011217, 2012567, and probably 2012945 | The director's | With as many lots as nodes, `Health::try_another` relieves a node that owns two, and another then gets two. Overload never ends | [Mended](bugs/bug-as-many-lots-as-nodes.md) |
 | 2007874, and probably 2020445 | The log's | A body that is banned at a switch, before any input of its own, is closed with no account. So it looks long forgotten | [Mended](bugs/bug-a-ban-as-a-switch-begins.md) |
-| 2006124 | The lanes' | With 5% loss they catch up at 66 ticks a second, so 600 take 17 s | Open. The seed shows it on some builds only, as its course shifts. `a_long_stall_on_a_lossy_network_is_caught_up_with_in_two_seconds` is expected to fail: after a stall of 19 s, six shows of 12 players took 0.9 to 4.2 s to come within a second of the schedule, and at most 0.3 s with no loss. It allows the 2 s that a fault may take. A quarter of the stall, which was tried first, did not show it |
+| 2006124 | The lanes' | With 5% loss they catch up at 66 ticks a second, so 600 take 17 s | [Since fixed](bugs/bug-catching-up-on-a-lossy-network.md). The seed showed it on some builds only, as its course shifts. `a_long_stall_on_a_lossy_network_is_caught_up_with_in_two_seconds` failed: after a stall of 19 s, six shows of 12 players took 0.9 to 4.2 s to come within a second of the schedule, and at most 0.3 s with no loss. It allows the 2 s that a fault may take. A quarter of the stall, which was tried first, did not show it |
 | 2019495 | The simulator's | A fault strikes a part that the show does not have, probably since a change | Open |
 | 2014810 | The simulator's | In a calm show with rules, one input that came seven ticks into its window was refused as late | [Fixed](bugs/bug-a-drain-that-was-a-kill.md) |
 

@@ -64,6 +64,8 @@ struct ShardInputs {
     preview: Option<Pull>,
     /// How long after the end of its grace a seal usually arrives.
     usual: Duration,
+    /// How long the last portion took to come.
+    portion_took: Duration,
 }
 
 #[derive(Debug)]
@@ -72,6 +74,7 @@ struct Pull {
     covers: Vec<BodyId>,
     again: Time,
     tries: u32,
+    first_asked: Time,
     /// When the log is to seal its tick.
     seal_due: Time,
 }
@@ -132,19 +135,20 @@ impl Feed {
             };
             let replica = shard_inputs.source.replica(pull.tries);
             context.out.send(Address::Log(Group::Shard(shard), replica), pull.message.clone());
-            pull.tries += 1;
+            (pull.tries, pull.first_asked) = (pull.tries + 1, pull.first_asked.min(context.now));
             let seal_due = context.cluster_state.schedule.window_closes(pull.message.from) + GRACE;
             // The second follower is asked once the seal is later than usual. The leader is probably what everyone is
             // waiting for, so it is spared for longer.
             let overdue = shard_inputs.usual * 3 / 2 + GRACE / 2;
             let expected = seal_due + overdue + if pull.tries == 1 { Duration::ZERO } else { TICK };
             pull.seal_due = seal_due;
-            // A portion may have to be read from a disk, so wait longer. To ask the other replicas too would keep all
-            // their disks busy.
+            // A portion may have to be read from a disk, so wait longer than the last took. To ask the other replicas too
+            // would keep all their disks busy.
             let patience = match pull.message.bodies {
-                Whose::Sealed { .. } => SLOWEST_ASKING,
-                _ => (ASK_ANOTHER * pull.tries).min(SLOWEST_ASKING),
+                Whose::Sealed { .. } => ASK_ANOTHER.max(2 * shard_inputs.portion_took),
+                _ => ASK_ANOTHER,
             };
+            let patience = (patience * pull.tries).min(SLOWEST_ASKING);
             // The upper bound matters if this node's clock is behind, or the schedule has restarted.
             pull.again = expected.clamp(context.now + patience, context.now + SLOWEST_ASKING);
         }
@@ -213,6 +217,9 @@ impl Feed {
         // The seal of an earlier tick lacks all that has come since.
         shard_inputs.preview.take_if(|_| answer.sealed + WINDOW_TICKS >= self.previewed);
         let whole = matches!(pull.message.bodies, Whose::These { .. });
+        if !whole {
+            shard_inputs.portion_took = now.since(pull.first_asked);
+        }
         learn(&mut shard_inputs.usual, now.since(pull.seal_due));
         shard_inputs.source.answered(now, replica, answer.leader);
         (shard_inputs.covered, shard_inputs.sealed) = (pull.covers, answer.sealed);
@@ -304,6 +311,7 @@ impl ShardInputs {
             pull: None,
             preview: None,
             usual: GRACE,
+            portion_took: SLOWEST_ASKING,
         }
     }
 
@@ -330,6 +338,7 @@ impl ShardInputs {
             covers,
             again: Time::default(),
             tries: 0,
+            first_asked: Time::NEVER,
             seal_due: Time::default(),
         }
     }

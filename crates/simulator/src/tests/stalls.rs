@@ -534,9 +534,7 @@ fn a_long_stall_is_caught_up_with_in_two_seconds() {
     assert_soon_caught_up(0.0);
 }
 
-/// An open bug: see `journal/shows-that-mix-features.md`.
 #[test]
-#[should_panic(expected = "catching up took")]
 fn a_long_stall_on_a_lossy_network_is_caught_up_with_in_two_seconds() {
     assert_soon_caught_up(0.05);
 }

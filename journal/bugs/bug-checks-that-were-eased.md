@@ -8,7 +8,7 @@
 
 | | What had become possible | Now |
 |---|---|---|
-| E1 | A mistimed intent or join counted as P4, which CI does not judge, if any gate's thread had waited long enough | It breaks P6 again. The code that summed the waits is deleted. The five tests of the excuse are replaced by three that give every excuse at once and expect P6 |
+| E1 | A mistimed intent or join counted as P4, which CI does not judge, if any gate's thread had waited long enough | It breaks P6 again, unless a feeder, or a gate after the script, stood still for 1.4 s. The code that summed the waits is deleted. The five tests of the excuse are replaced by three that give every excuse at once and expect P6 |
 | E3 | The headline's worst tick left out the warm-up, which made 403 ms into 386 | `finality_ms` and `last_gate_ms` cover every tick, and the README has 403. The kept reports still have the old `finality_ms`, with the warm-up's worst under `worst_ticks` |
 | E9 | Once a performer had come into a full house, a fan could be let in over the capacity unseen | The rehearsal's check and the simulator's oracle fail a fan's first join that ends over the capacity. A player who has had a body is left out, as the log may hold their place, and the ticks do not say so |
 | E10 | A killed node's steps went unjudged from its last event on, however long ago | For a second at most |
@@ -22,14 +22,14 @@
 
 | | Expected to fail | Passes |
 |---|---|---|
-| E6 | A gate that is covered throughout, and a change of gate in a full crowd, which had no test | The first draws 90% of the crowd to within 3 m |
-| E7 | A budget of 100 kbit in a cut, and its late cues, which had no test | A cut of 2 s: 105 kbit, and late cues in two shows of 24 at most. One of 9 s: 140 kbit, and one cue in 200 |
+| E6 | A gate that is covered throughout, and a change of gate in a full crowd, which had no test | The first draws 90% of the crowd to within 3 m. The second has no bound |
+| E7 | A budget of 100 kbit in a cut, and its late cues, which had no test | A cut of 2 s: 105 kbit, and no late cue in 24 shows. One of 9 s: 140 kbit, and one cue in 200 |
 | E21 | Every gate loses a third of its time | No tick is over 450 ms, under one in ten is late, and none is late at a player |
 
 **The bound found that bug 148 is far worse than was known.** The tests had only cut for 2 s, and had seen 4% too much. With a cut of 9 s, three shows of 24 sent 121, 122 and 130 kbit, and five had late cues.
 So both expected failures use the long cut, and look at 96 shows at most, where the first had looked at 264.
 
-`long_cues_are_in_time_then_at_100_kbit` asserted no late cue in 24 short cuts. It passed by its deal: one show in about a hundred has one. It is now the bound for a cut of 2 s, which is **less strict** than it was, beside the expected failure that it had lacked.
+The test of 24 short cuts passes by its deal, as one such show in about a hundred has a late cue. We first let it allow two. An independent review objected that this eased a passing test, so it allows none, as before, and a new deal can still fail it.
 
 ## What was not put back
 

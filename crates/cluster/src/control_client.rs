@@ -136,10 +136,8 @@ impl ControlClient {
         {
             self.cluster_state = Some(cluster_state.into());
         }
-        if let Some(cues) =
-            control_update.cues.filter(|cues| before.cues.is_some_and(|has| cues.version > has))
-        {
-            self.cues = Some(cues);
+        if let Some(cues) = control_update.cues.and_then(|news| self.cues.as_ref()?.with(*news)) {
+            self.cues = Some(cues.into());
         }
         for tick_events in control_update.tick_events {
             if Some(tick_events.tick) == self.awaited() {

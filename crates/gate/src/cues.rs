@@ -45,8 +45,11 @@ pub fn offer(
     let hurries = is_alone && through.max(player.cues.reached) < sheet.last();
     let micros = 1_000_000 * (bytes + overhead) / (1 + usize::from(hurries));
     let pace = player.traffic.budget() / ONE_IN[usize::from(player.is_covered_only())];
-    let costs = if player.traffic.is_full() { 0 } else { micros / pace };
+    let costs = if player.traffic.is_full() && !hurries { 0 } else { micros / pace };
     player.cues.note_sent(now, through, Duration::from_micros(costs as u64), sheet);
+    if hurries {
+        player.cues.go_on_at_once(now);
+    }
     if player.traffic.is_shared() && player.traffic.is_short() {
         player.cues.spare_repeats(now);
     }
@@ -68,6 +71,10 @@ impl CueRelay {
     ) {
         let cue = match message {
             CueUp::Heard(number) => return player.cues.hear(now, number),
+            CueUp::HeardAgain { heard, had } => {
+                player.cues.had = had;
+                return player.cues.hear(now, heard);
+            }
             CueUp::Give { body, .. } if body != player.body && !player.is_spectator() => return,
             CueUp::Give { .. } if !player.meter.cues.take(now) => return,
             CueUp::Give { key, draft, .. } => PerformersCue::new(player.session, key, draft),

@@ -101,6 +101,8 @@ impl Cue {
 pub enum CueUp {
     /// The reply to every [`CueDown::Cues`]: the player has all that matter, up to this one.
     Heard(CueNumber),
+    /// The same, from one who has started again to learn new ticks. Up to `had` they need no cue that was over by then.
+    HeardAgain { heard: CueNumber, had: CueNumber },
     /// From a performer, until there is a verdict. `key` is the same in repeats, and higher for each new cue.
     /// It names their body, or a stray copy would be a new cue of the next body on that seat.
     Give { body: BodyId, key: u64, draft: CueDraft },
@@ -134,6 +136,9 @@ impl CueUp {
     pub(crate) fn encode(&self, seat: Seat, out: &mut Vec<u8>) {
         match self {
             CueUp::Heard(number) => enclose(HEARD, seat, out, |out| number.put(out)),
+            CueUp::HeardAgain { heard, had } => {
+                enclose(HEARD, seat, out, |out| [heard, had].iter().for_each(|number| number.put(out)))
+            }
             CueUp::Give { body, key, draft } => enclose(GIVE, seat, out, |out| {
                 body.put(out);
                 key.put(out);
@@ -144,7 +149,10 @@ impl CueUp {
 
     pub(crate) fn read(kind: u8, from: &mut Reader) -> Result<CueUp, Malformed> {
         Ok(match kind {
-            HEARD => CueUp::Heard(from.get()?),
+            HEARD => match (from.get()?, from.0.is_empty()) {
+                (heard, true) => CueUp::Heard(heard),
+                (heard, false) => CueUp::HeardAgain { heard, had: from.get()? },
+            },
             _ => CueUp::Give { body: from.get()?, key: from.get()?, draft: from.get()? },
         })
     }

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use quayside_cluster::cues::USUAL_LEAD;
 use quayside_cluster::protocol::calls::{Action, OFF_AIR};
-use quayside_cluster::protocol::cue_sheet::Posted;
+use quayside_cluster::protocol::cue_sheet::{Posted, Source, ends_other};
 use quayside_cluster::protocol::tick_events::TickEvents;
-use quayside_wire::{Cue, Numbering, Profile, Schedule};
+use quayside_wire::{Cue, CueNumber, Numbering, Profile, Schedule};
 use quayside_world::{BodyId, PlayerRole, Tick};
 
 #[derive(Clone, Debug, Default)]
@@ -14,7 +14,9 @@ pub struct Bill {
     /// No fan's profile is ever kept here, so none can get into a file.
     performers: BTreeMap<BodyId, Profile>,
     /// By number, each with the tick in which it runs out or is replaced.
-    cues: Vec<(Cue, Tick)>,
+    cues: Vec<(Cue, Source, Tick)>,
+    /// Of the cues that the generation's first tick will repeat.
+    sources: BTreeMap<CueNumber, Source>,
     pub schedule: Option<Schedule>,
     pub numbering: Option<Numbering>,
     /// The operator has switched the broadcast off.
@@ -31,15 +33,23 @@ impl Bill {
         numbering: Option<Numbering>,
     ) -> Bill {
         profiles.retain(|_, profile| profile.role == PlayerRole::Performer);
-        let cues = cues.iter().map(|posted| (posted.cue.clone(), posted.ends)).collect();
+        let cues = cues.iter().map(|posted| (posted.cue.clone(), posted.source(), posted.ends)).collect();
         Bill { performers: profiles, cues, numbering, ..Bill::default() }
+    }
+
+    /// For one that is yet to follow the first tick of a generation which opens with these.
+    pub fn expect(&mut self, cues: &[Posted]) {
+        self.sources = cues.iter().map(|posted| (posted.cue.number, posted.source())).collect();
     }
 
     pub fn follow(&mut self, tick_events: &TickEvents) {
         let performers = tick_events.profiles.iter().filter(|(_, it)| it.role == PlayerRole::Performer);
         self.performers.extend(performers.cloned());
         tick_events.leaves.iter().for_each(|(body, _)| _ = self.performers.remove(body));
-        tick_events.cues.iter().for_each(|cue| self.post(cue));
+        let sources = std::mem::take(&mut self.sources);
+        for cue in &tick_events.cues {
+            self.post(cue, sources.get(&cue.number).copied().unwrap_or(tick_events.source_of(cue)));
+        }
         self.hush(tick_events);
         self.schedule = tick_events.schedule.or(self.schedule);
         self.numbering = self.numbering.or(tick_events.numbering);
@@ -59,17 +69,16 @@ impl Bill {
         self.hushed_until = starts.fold(self.hushed_until, Tick::max);
     }
 
-    fn post(&mut self, cue: &Cue) {
+    fn post(&mut self, cue: &Cue, source: Source) {
         let mut ends = cue.says.until();
-        for (other, other_ends) in
-            self.cues.iter_mut().filter(|(other, _)| other.says.topic == cue.says.topic)
-        {
-            match other.says.tick <= cue.says.tick {
-                true => *other_ends = cue.says.tick.min(*other_ends),
-                false => ends = ends.min(other.says.tick),
+        for (other, its_source, other_ends) in &mut self.cues {
+            if ends_other((cue, source), (other, *its_source)) {
+                *other_ends = cue.says.tick.min(*other_ends);
+            } else if ends_other((other, *its_source), (cue, source)) {
+                ends = ends.min(other.says.tick);
             }
         }
-        self.cues.push((cue.clone(), ends));
+        self.cues.push((cue.clone(), source, ends));
     }
 
     pub(super) fn performer(&self, body: BodyId) -> Option<&Profile> {
@@ -78,16 +87,16 @@ impl Bill {
 
     /// Whether a cue keeps any of these ticks off air. The last is no earlier than the last that it has followed.
     pub(super) fn hides(&self, first: Tick, last: Tick) -> bool {
-        let mut spans = self.cues.iter().filter(|(cue, _)| &*cue.says.topic == OFF_AIR);
+        let mut spans = self.cues.iter().filter(|(cue, ..)| &*cue.says.topic == OFF_AIR);
         first < self.hushed_until
-            || spans.any(|(cue, ends)| cue.says.tick <= last && cue.says.tick.max(first) < *ends)
+            || spans.any(|(cue, _, ends)| cue.says.tick <= last && cue.says.tick.max(first) < *ends)
     }
 
     pub(super) fn forget_cues_before(&mut self, tick: Tick) {
-        self.cues.retain(|&(_, ends)| ends >= tick);
+        self.cues.retain(|&(.., ends)| ends >= tick);
     }
 
     pub(super) fn cues(&self) -> impl Iterator<Item = &Cue> {
-        self.cues.iter().map(|(cue, _)| cue)
+        self.cues.iter().map(|(cue, ..)| cue)
     }
 }

@@ -20,7 +20,7 @@ const GIVE_AGAIN_AFTER: Duration = Duration::from_millis(150);
 const MOST_UNJUDGED: usize = 16;
 /// The numbers jump by more than this when a world is restored or upgraded, which moves its cues to later ticks.
 const NUMBERS_JUMP: u64 = 10_000;
-/// More than a gate has at once.
+/// More than hold or are to come at once, with those that end while they are sent.
 const MOST_LATELY: usize = 256;
 /// More than the cues that a gate has at once could leave.
 const MOST_GAPS: usize = 1024;
@@ -161,7 +161,9 @@ impl Cues {
     }
 
     pub fn write_heard(&self, seat: Seat, out: &mut Vec<u8>) {
-        Up::Cue(CueUp::Heard(self.heard)).encode(seat, out);
+        let (heard, had) = (self.heard, self.told);
+        Up::Cue(if heard < had { CueUp::HeardAgain { heard, had } } else { CueUp::Heard(heard) })
+            .encode(seat, out);
     }
 
     pub fn has_news_for_partner(&self) -> bool {
@@ -226,6 +228,25 @@ mod tests {
             assert_eq!(hear(0, 300_000, &[cue(1, 400), cue(2, 420)]), 300_000);
         }
         assert_eq!(told, [Event::Cue(cue(1, 100)), Event::CueMoved(cue(1, 400)), Event::Cue(cue(2, 420))]);
+    }
+
+    #[test]
+    fn a_player_who_asks_for_the_new_ticks_says_which_cues_they_have_had() {
+        let (mut cues, mut said, mut right) = (Cues::default(), Vec::new(), Vec::new());
+        for (after, through) in [(0, 7), (7, 300_000), (0, 300_000)] {
+            let (after, through) = (CueNumber(after), CueNumber(through));
+            cues.hear(
+                Duration::ZERO,
+                CueDown::Cues { after, through, cues: Vec::new(), places: Vec::new() },
+                &mut drop,
+            );
+            cues.write_reply(Seat(0), &mut said);
+        }
+        let again = CueUp::HeardAgain { heard: CueNumber(0), had: CueNumber(7) };
+        for reply in [CueUp::Heard(CueNumber(7)), again, CueUp::Heard(CueNumber(300_000))] {
+            Up::Cue(reply).encode(Seat(0), &mut right);
+        }
+        assert_eq!(said, right);
     }
 
     #[test]

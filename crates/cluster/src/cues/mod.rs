@@ -14,7 +14,7 @@ use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
 pub use self::programme::Programme;
-use crate::protocol::cue_sheet::{CueSheet, PerformersCue, Posted};
+use crate::protocol::cue_sheet::{CueSheet, PerformersCue, Posted, Source};
 use crate::protocol::set_list::{BadSetList, Runner, SetChange, SetCommand, SetList};
 use crate::protocol::tick_events::TickEvents;
 
@@ -104,7 +104,7 @@ impl CueBook {
                 if let Some(change) = self.set_change.as_mut().filter(|_| commanded == Some(tick)) {
                     change.taken_since.insert(draft.topic.clone());
                 }
-                Ok(self.post(sealed, by, CueDraft { tick, ..draft.clone() }, ListPlace::NONE))
+                Ok(self.post(sealed, by, CueDraft { tick, ..draft.clone() }, Source::Hand))
             }
         }
     }
@@ -133,7 +133,9 @@ impl CueBook {
         };
         let was_playing = self.sheet.set.as_ref().is_some_and(|set| !set.paused);
         let drafts = Runner::obey(&mut self.runner, command, tick, is_its_own, self.precedes_format_6)?;
-        drafts.into_iter().for_each(|draft| _ = self.post(sealed, None, draft, ListPlace::NONE));
+        drafts
+            .into_iter()
+            .for_each(|draft| _ = self.post(sealed, None, draft, Source::List(ListPlace::NONE)));
         self.show_set(tick);
         let change = self.set_change.get_or_insert_default();
         change.playhead = self.runner.as_ref().map(|runner| runner.at);
@@ -162,14 +164,14 @@ impl CueBook {
         let Some(runner) = &mut self.runner else { return };
         let (drafts, is_new_item) = runner.advance(tick + USUAL_LEAD, tick_events.set.as_ref());
         self.runner.take_if(|runner| runner.is_over());
-        drafts.into_iter().for_each(|(draft, place)| _ = self.post(tick, None, draft, place));
+        drafts.into_iter().for_each(|(draft, place)| _ = self.post(tick, None, draft, Source::List(place)));
         if is_new_item {
             self.show_set(tick.next() + USUAL_LEAD);
         }
     }
 
-    fn post(&mut self, sealed: Tick, by: Option<BodyId>, says: CueDraft, place: ListPlace) -> CueNumber {
-        let cue = self.revise().post(sealed, by, says, place);
+    fn post(&mut self, sealed: Tick, by: Option<BodyId>, says: CueDraft, source: Source) -> CueNumber {
+        let cue = self.revise().post(sealed, by, says, source);
         self.unrecorded.push(cue.clone());
         cue.number
     }

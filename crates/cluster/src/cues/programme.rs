@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{CueBook, USUAL_LEAD};
 use crate::protocol::calls::OFF_AIR;
-use crate::protocol::cue_sheet::{CueSheet, Posted};
+use crate::protocol::cue_sheet::{CueSheet, Posted, Source};
 use crate::protocol::set_list::{Runner, SetChange};
 use crate::protocol::tick_events::TickEvents;
 
@@ -37,8 +37,9 @@ impl Programme {
         self.sealed = tick_events.tick;
         for cue in &tick_events.cues {
             let known = self.unrecorded.iter().position(|it| (it.by, &it.says) == (cue.by, &cue.says));
-            let place = known.map_or(ListPlace::NONE, |at| self.unrecorded.remove(at).place);
-            self.sheet.post_again(tick_events.tick, cue, place);
+            let known = known.filter(|_| tick_events.source_of(cue) != Source::Hand);
+            let listed = known.map(|at| Source::List(self.unrecorded.remove(at).place));
+            self.sheet.post_again(tick_events.tick, cue, listed.unwrap_or(tick_events.source_of(cue)));
         }
         if tick_events.tick.0.is_multiple_of(TICKS_PER_SECOND) {
             self.sheet.forget_stale(tick_events.tick);
@@ -69,7 +70,7 @@ impl Programme {
         self.post_unrecorded();
         let tick = self.sealed.next() + USUAL_LEAD;
         let says = CueDraft { tick, lasts: u32::MAX, topic: OFF_AIR.into(), ..CueDraft::default() };
-        self.sheet.post_again(self.sealed, &Cue { number, by: None, says }, ListPlace::NONE);
+        self.sheet.post_again(self.sealed, &Cue { number, by: None, says }, Source::Hand);
     }
 
     /// For a generation that opens after `tick`. The ticks in between never happened, so the show has stood still in them.
@@ -81,7 +82,7 @@ impl Programme {
 
     fn post_unrecorded(&mut self) {
         for Unrecorded { by, says, place } in self.unrecorded.drain(..) {
-            self.sheet.post(self.sealed, by, says, place);
+            self.sheet.post(self.sealed, by, says, Source::List(place));
         }
     }
 }

@@ -6,6 +6,7 @@ use quayside_wire::{
 };
 
 use super::*;
+use crate::protocol::calls::OFF_AIR;
 use crate::protocol::ids::SessionKey;
 use crate::protocol::set_list::{Item, ItemCue, SetList};
 use crate::protocol::tick_events::TickEvents;
@@ -212,7 +213,47 @@ fn ever_new_topics_that_are_begun_and_ended_take_only_so_much_room() {
             log.run(2);
         }
     }
-    assert!(log.book.sheet().posted().len() <= 128 + 256);
+    log.run(94 * TICKS_PER_SECOND);
+    assert_eq!(log.book.sheet().posted().len(), 256);
+}
+
+#[test]
+fn every_cue_is_kept_for_90_seconds_and_a_gate_is_sent_only_what_has_changed() {
+    let (mut book, mut at_a_gate) = (CueBook::default(), CueSheet::default());
+    for tick in Tick(1).through(Tick(3_000)) {
+        book.seal(&TickEvents { tick, cues: book.unrecorded().into(), ..TickEvents::default() });
+        if tick.0 % 2 == 0 {
+            let topic = format!("lights {}", tick.0 % 7);
+            book.give(tick, None, &draft(&topic, tick.0 + 33 + tick.0 % 11, tick.0 as u32 % 40)).unwrap();
+        }
+        // The replica may build on an older version than the gate has by now.
+        if tick.0 % 10 == 0 {
+            let news = book.sheet().news_since(at_a_gate.version.saturating_sub(tick.0 % 3));
+            assert!(postcard::to_stdvec(&news).unwrap().len() < 1_000);
+            assert!(tick.0 < 100 || CueSheet::default().with(news.clone()).is_none());
+            at_a_gate = at_a_gate.with(news).unwrap();
+            assert_eq!(at_a_gate, **book.sheet());
+        }
+    }
+    assert!(at_a_gate.posted_after(CueNumber(150)).len() == 1_350 && at_a_gate.posted().len() < 1_400);
+}
+
+#[test]
+fn only_the_operator_ends_an_off_air_cue_that_was_given_by_hand() {
+    let holding = |log: &Log| log.book.sheet().posted().iter().filter(|it| it.ends > log.sealed).count();
+    for command in [None, Some(SetCommand::Pause), Some(SetCommand::Skip), Some(SetCommand::Stop)] {
+        let cues = vec![ItemCue { at: 100, lasts: 90, topic: OFF_AIR.into(), data: "".into() }];
+        let (mut log, items) = (Log::default(), vec![Item { title: "".into(), ticks: 900, cues }]);
+        log.command_then_run(SetCommand::Run(SetList { items }.into()), 10);
+        log.give(None, draft(OFF_AIR, 0, u32::MAX)).unwrap();
+        log.run(120);
+        command.into_iter().for_each(|command| log.command_then_run(command, 0));
+        log.run(300);
+        assert_eq!(holding(&log), 1);
+        log.give(None, draft(OFF_AIR, 0, 0)).unwrap();
+        log.run(70);
+        assert_eq!(holding(&log), 0);
+    }
 }
 
 fn jump(session: u64, key: u64) -> PerformersCue {

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::protocol::address::{GateId, ReplicaId};
 use crate::protocol::cue_sheet::CueSheet;
+pub use crate::protocol::cue_sheet::OFF_AIR;
 use crate::protocol::set_list::{BadSetList, SetCommand};
 use crate::protocol::show::{Module, Show};
 
@@ -205,9 +206,6 @@ pub const CHANGE_THE_VENUE: &str = "change the venue";
 pub const RUN_A_SET_LIST: &str = "run a set list";
 /// The record of loading and of unloading has this in it.
 pub const LOAD_THE_RULES: &str = "load the rules";
-
-/// While a cue on this topic holds, a broadcast has no clips. Only the operator can give one.
-pub const OFF_AIR: &str = "operator.off-air";
 
 impl Action {
     /// Whether it takes the show off air, now or later. What has been published cannot be taken back, so no restore may

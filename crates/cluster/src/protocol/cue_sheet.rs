@@ -1,6 +1,7 @@
 //! The cues that anyone may still need.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use quayside_wire::{Cue, CueDraft, CueNumber, CueVerdict, ListPlace, SessionId};
 use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
@@ -9,11 +10,11 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::ids::SessionKey;
 use crate::protocol::set_list::SetStatus;
 
+/// While a cue on this topic holds, a broadcast has no clips. Only the operator can give one.
+pub const OFF_AIR: &str = "operator.off-air";
 /// A cue that is over is kept for those who were cut off meanwhile: as long as their bodies are.
 const KEPT_TICKS: u64 = 90 * TICKS_PER_SECOND;
-/// But beyond so many cues, the oldest that are over go sooner.
-const MOST_KEPT: usize = 128;
-/// Whoever misses the cue that ended another takes that one to hold for good. So such cues are kept apart from the rest,
+/// Whoever misses the cue that ended another takes that one to hold for good. So this many such cues are kept,
 /// however old they are: a session outlasts any outage of the gates.
 const MOST_ENDINGS: usize = 256;
 /// For each performer.
@@ -51,9 +52,55 @@ pub struct Posted {
     /// When it really ended, if it was over before a new generation moved it.
     #[serde(default)]
     ended: Option<Tick>,
+    /// A command to the set list gave it, so it has no place.
+    #[serde(default)]
+    is_commanded: bool,
+    /// The sheet's version when it last changed.
+    #[serde(default)]
+    revised: u64,
+}
+
+/// How a cue came to be given.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Source {
+    /// By a call of the operator's, or by a performer.
+    Hand,
+    /// By a set list, or with no place by a command to it.
+    List(ListPlace),
+}
+
+/// Whether the first cue ends the second when it starts. Orders to go off air never add up to being on air: such a cue
+/// yields only to a later order from the same source, or to the operator's order to go back on air.
+pub fn ends_other((cue, source): (&Cue, Source), (other, its_source): (&Cue, Source)) -> bool {
+    let [by_hand, other_by_hand] = [source, its_source].map(|it| it == Source::Hand);
+    let overrules =
+        cue.number > other.number && (by_hand == other_by_hand || (by_hand && cue.says.lasts == 0));
+    cue.says.topic == other.says.topic
+        && (cue.says.tick, cue.number) > (other.says.tick, other.number)
+        && (&*cue.says.topic != OFF_AIR || overrules)
+}
+
+/// What has changed on a sheet since one of its versions. The whole of a busy show's would be megabytes for each new cue.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CueNews {
+    since: u64,
+    /// With only the cues that have changed.
+    sheet: CueSheet,
+    /// The numbers of the others.
+    unchanged: Vec<RangeInclusive<CueNumber>>,
 }
 
 impl Posted {
+    pub fn source(&self) -> Source {
+        let is_listed = self.is_commanded || self.place != ListPlace::NONE;
+        if is_listed { Source::List(self.place) } else { Source::Hand }
+    }
+
+    /// Whether it was over before this generation.
+    pub fn is_of_the_past(&self) -> bool {
+        self.ended.is_some()
+    }
+
     /// Whether it ended before a player came, in a tick that no new generation moves.
     pub fn was_over_by(&self, came: Tick) -> bool {
         self.ended.unwrap_or(self.ends) < came
@@ -83,7 +130,7 @@ impl CueSheet {
     /// that nobody is told it twice. Clients know by the jump in the numbers that they should ask for the new ticks.
     pub(crate) fn move_to(&mut self, opening: Tick, skipped: u64) {
         self.last = self.last.max(CueNumber(opening.0 * NUMBERS_IN_A_TICK));
-        for Posted { cue, logged, ends, place: _, hides_until, ended } in &mut self.posted {
+        for Posted { cue, logged, ends, hides_until, ended, .. } in &mut self.posted {
             *ended = ended.or((*ends + skipped < opening).then_some(*ends));
             for tick in [&mut cue.says.tick, logged, ends, hides_until] {
                 *tick = *tick + skipped;
@@ -97,6 +144,45 @@ impl CueSheet {
 
     pub fn posted(&self) -> &[Posted] {
         &self.posted
+    }
+
+    pub fn posted_after(&self, number: CueNumber) -> &[Posted] {
+        &self.posted[self.posted.partition_point(|it| it.cue.number <= number)..]
+    }
+
+    /// For one who has this version. 0 is the empty sheet's.
+    pub fn news_since(&self, since: u64) -> CueNews {
+        let (changed, same): (Vec<_>, Vec<_>) =
+            self.posted.iter().partition(|it| since == 0 || it.revised > since);
+        let runs = same.chunk_by(|it, next| it.cue.number.0 + 1 == next.cue.number.0);
+        let sheet = CueSheet {
+            version: self.version,
+            last: self.last,
+            posted: changed.into_iter().cloned().collect(),
+            verdicts: self.verdicts.clone(),
+            set: self.set.clone(),
+            counted_by: self.counted_by.clone(),
+        };
+        CueNews {
+            since,
+            sheet,
+            unchanged: runs.map(|run| run[0].cue.number..=run[run.len() - 1].cue.number).collect(),
+        }
+    }
+
+    /// The newer sheet, unless the news is old or builds on a version that is yet to come.
+    pub fn with(&self, CueNews { since, mut sheet, unchanged }: CueNews) -> Option<CueSheet> {
+        if !(since..sheet.version).contains(&self.version) {
+            return None;
+        }
+        for run in unchanged {
+            let from = self.posted.partition_point(|it| it.cue.number < *run.start());
+            sheet
+                .posted
+                .extend(self.posted[from..].iter().take_while(|it| run.contains(&it.cue.number)).cloned());
+        }
+        sheet.posted.sort_by_key(|it| it.cue.number);
+        Some(sheet)
     }
 
     pub fn verdict(&self, body: BodyId, cue: &PerformersCue) -> Option<CueVerdict> {
@@ -114,41 +200,43 @@ impl CueSheet {
         self.verdicts.get(&body).filter(|_| self.counted_by.get(&body) == cue.counted_by.as_ref())
     }
 
-    pub(crate) fn post(&mut self, logged: Tick, by: Option<BodyId>, says: CueDraft, place: ListPlace) -> Cue {
-        let (mut ends, mut hides_until) = (says.until(), Tick(0));
-        for other in self.posted.iter_mut().filter(|other| other.cue.says.topic == says.topic) {
-            if other.cue.says.tick <= says.tick {
-                other.ends = other.ends.min(says.tick);
+    pub(crate) fn post(&mut self, logged: Tick, by: Option<BodyId>, says: CueDraft, source: Source) -> Cue {
+        self.last.0 += 1;
+        let (cue, revised) = (Cue { number: self.last, by, says }, self.version);
+        let (mut ends, mut hides_until) = (cue.says.until(), Tick(0));
+        for other in &mut self.posted {
+            let before = (other.ends, other.hides_until);
+            if ends_other((&cue, source), (&other.cue, other.source())) {
+                other.ends = other.ends.min(cue.says.tick);
                 hides_until = hides_until.max(other.cue.says.until()).max(other.hides_until);
-            } else {
+            } else if ends_other((&other.cue, other.source()), (&cue, source)) {
                 ends = ends.min(other.cue.says.tick);
-                other.hides_until = other.hides_until.max(says.until());
+                other.hides_until = other.hides_until.max(cue.says.until());
+            }
+            if before != (other.ends, other.hides_until) {
+                other.revised = revised;
             }
         }
-        self.make_room(logged);
-        self.last.0 += 1;
-        let cue = Cue { number: self.last, by, says };
-        self.posted.push(Posted { cue: cue.clone(), logged, ends, place, hides_until, ended: None });
+        let place = if let Source::List(place) = source { place } else { ListPlace::NONE };
+        let (ended, is_commanded) = (None, source == Source::List(ListPlace::NONE));
+        self.posted.push(Posted {
+            cue: cue.clone(),
+            logged,
+            ends,
+            place,
+            hides_until,
+            ended,
+            is_commanded,
+            revised,
+        });
         cue
-    }
-
-    fn make_room(&mut self, sealed: Tick) {
-        if self.posted.len() < MOST_KEPT {
-            return;
-        }
-        let endings = self.endings(sealed);
-        let is_ending = |it: &Posted| endings.contains(&it.cue.number);
-        let has_too_many = [self.posted.len() - endings.len() >= MOST_KEPT, endings.len() >= MOST_ENDINGS];
-        let goes = |it: &Posted| it.ends < sealed && has_too_many[usize::from(is_ending(it))];
-        if let Some(oldest) = self.posted.iter().position(goes) {
-            self.posted.remove(oldest);
-        }
     }
 
     /// The cues that are over, but without which an earlier one would seem to hold.
     fn endings(&self, sealed: Tick) -> BTreeSet<CueNumber> {
         let latest = self.latest_by_topic(sealed).into_values();
-        latest.filter(|it| it.ends < sealed && sealed < it.hides_until).map(|it| it.cue.number).collect()
+        let endings = latest.filter(|it| it.ends < sealed && sealed < it.hides_until);
+        BTreeSet::from_iter(endings.map(|it| it.cue.number)).into_iter().rev().take(MOST_ENDINGS).collect()
     }
 
     /// The last on each topic to have begun by a tick.
@@ -159,10 +247,10 @@ impl CueSheet {
     }
 
     /// Posts a cue that history has, under its own number, unless it is here already.
-    pub(crate) fn post_again(&mut self, logged: Tick, cue: &Cue, place: ListPlace) {
+    pub(crate) fn post_again(&mut self, logged: Tick, cue: &Cue, source: Source) {
         if cue.number > self.last {
             self.last = CueNumber(cue.number.0 - 1);
-            self.post(logged, cue.by, cue.says.clone(), place);
+            self.post(logged, cue.by, cue.says.clone(), source);
         }
     }
 

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use quayside_wire::{Cue, Numbering, PlayerId, Profile, Schedule};
+use quayside_wire::{Cue, ListPlace, Numbering, PlayerId, Profile, Schedule};
 use quayside_world::{Body, BodyId, Digest, MemberHash, Passes, Place, PlayerRole, Tick, Venue};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::assignment::Assignment;
 use crate::protocol::calls::CallRecord;
+use crate::protocol::cue_sheet::Source;
 use crate::protocol::ids::{LotId, PlanId};
 use crate::protocol::memos::{Belongings, MemoEvents, Return};
 use crate::protocol::rewards::{Offer, RewardEvents};
@@ -73,6 +74,13 @@ pub struct TickEvents {
 }
 
 impl TickEvents {
+    /// Of one of its cues. It does not know their places, nor the source of those that a generation's first tick repeats.
+    pub fn source_of(&self, cue: &Cue) -> Source {
+        let is_called =
+            self.calls.iter().any(|call| call.cue.is_some_and(|(number, _)| number == cue.number));
+        if is_called || cue.by.is_some() { Source::Hand } else { Source::List(ListPlace::NONE) }
+    }
+
     /// The body of one of its joins. Only before the eighth rules does a logged profile have a reward.
     pub fn joiner(&self, join: &Join) -> Body {
         let Ok(at) = self.profiles.binary_search_by_key(&join.body, |(body, _)| *body) else {

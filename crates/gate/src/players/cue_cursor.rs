@@ -22,6 +22,8 @@ pub type Page = (CueDown, CueNumber, usize);
 pub struct CueCursor {
     /// As the player last said.
     heard: Option<CueNumber>,
+    /// Up to this one, they have had the cues of earlier generations.
+    pub had: CueNumber,
     /// The tick in which the player came. They are not sent a cue that ended before it.
     came: Tick,
     /// The sheet's last when they were last sent any.
@@ -57,10 +59,22 @@ impl CueCursor {
     }
 
     pub fn hear(&mut self, now: Time, number: CueNumber) {
-        if self.heard.replace(number) != Some(number) {
+        let before = self.heard.replace(number);
+        // The pages so far were for one who had more, and have been ignored.
+        if before.is_none_or(|before| number < before) {
+            self.reached = self.reached.min(number);
+        }
+        if before != Some(number) {
             (self.repeats, self.next_repeat, self.broke_off) = Default::default();
             self.unconfirmed_since =
                 (number < self.reached).then_some(now.max(self.unconfirmed_since.unwrap_or_default()));
+        }
+    }
+
+    /// News is waiting, and cues are taken in order. So the next page goes once this one is paid for, if the player keeps replying.
+    pub fn go_on_at_once(&mut self, now: Time) {
+        if self.repeats < QUICK_REPEATS {
+            self.next_repeat = now;
         }
     }
 
@@ -103,9 +117,11 @@ impl CueCursor {
     /// Until the player has said what they have, they are taken to lack only what is still to come. If they lack
     /// more, their reply says so. That is all that a partner sends, whatever they have said.
     pub fn next_page(&self, present: Tick, sheet: &CueSheet, is_partner: bool, most: usize) -> Page {
-        let to_come = sheet.posted().iter().find(|it| it.cue.says.tick >= present);
-        let past = to_come.map_or(sheet.last(), |it| CueNumber(it.cue.number.0 - 1));
-        let after = self.heard.map_or(past, |heard| if is_partner { heard.max(past) } else { heard });
+        let past = || {
+            let to_come = sheet.posted().iter().find(|it| it.cue.says.tick >= present);
+            to_come.map_or(sheet.last(), |it| CueNumber(it.cue.number.0 - 1))
+        };
+        let after = self.heard.map_or_else(past, |heard| if is_partner { heard.max(past()) } else { heard });
         let page @ (_, through, _) = self.page_after(after.max(self.broke_off), sheet, most);
         // What has been sent is probably on its way, and must not take the place of what has not.
         let leaves_news = through < sheet.last() && (after..sheet.last()).contains(&self.reached);
@@ -115,7 +131,9 @@ impl CueCursor {
     /// It has at `most` so many bytes, or one cue.
     fn page_after(&self, after: CueNumber, sheet: &CueSheet, most: usize) -> Page {
         let (mut bytes, mut through, mut cues) = (CueDown::EMPTY_BYTES, sheet.last(), Vec::new());
-        let owed = sheet.posted().iter().filter(|it| it.cue.number > after && !it.was_over_by(self.came));
+        let is_needless =
+            |it: &Posted| it.was_over_by(self.came) || (it.cue.number <= self.had && it.is_of_the_past());
+        let owed = sheet.posted_after(after).iter().filter(|it| !is_needless(it));
         let (place_bytes, mut places) = (place_bytes(owed.clone()), Vec::new());
         for posted in owed {
             if bytes + posted.cue.bytes() + place_bytes > most && !cues.is_empty() {

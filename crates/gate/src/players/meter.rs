@@ -17,7 +17,7 @@ pub struct PlayerMeter {
     pub nearly_forgotten: TokenBucket<1, 128>,
     /// About who is who.
     pub questions: TokenBucket<6, 10>,
-    /// Their own cues, and of those the new ones. Each new one sends every gate the sheet, even if it is refused.
+    /// Their own cues, and of those the new ones. Each new one sends every gate news, even if it is refused.
     pub cues: TokenBucket<20, 20>,
     pub new_cues: TokenBucket<3, 10>,
 }

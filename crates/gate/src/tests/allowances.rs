@@ -132,7 +132,7 @@ fn saying_hello_again_earns_no_more_questions_about_names() {
     assert!(renewed <= 23, "{renewed} were answered in 2 s, and {control} without the hellos");
 }
 
-/// Each new cue, even one that is refused, is an entry in the control group's log, and sends every gate the whole sheet.
+/// Each new cue, even one that is refused, is an entry in the control group's log, and sends every gate news.
 #[test]
 fn saying_hello_again_earns_a_performer_no_more_cues() {
     let passed_on = |says_hello: bool| {

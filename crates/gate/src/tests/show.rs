@@ -21,7 +21,7 @@ use crate::{Carrier, ConnectionId};
 
 impl Rig {
     pub(super) fn post_cues(&mut self, book: &CueBook) {
-        let cues = Some(book.sheet().clone());
+        let cues = Some(book.sheet().news_since(0).into());
         let control_update = ControlUpdate { cues, ..ControlUpdate::default() };
         self.tell(Address::Log(Group::Control, ReplicaId(0)), control_update.into());
     }
@@ -459,4 +459,61 @@ fn a_far_player_gets_a_large_venue_that_keeps_changing_and_then_keeps_up() {
         let told = &viewers[0].seen.venues;
         assert!(told.is_sorted_by(|a, b| a < b) && told.last() == Some(&venue.blocks.len()), "{told:?}");
     }
+}
+
+/// So many cues of 160 bytes, four a second, of which the last has just ended.
+fn busy_show(cues: u64, until: Tick) -> CueBook {
+    let mut book = CueBook::default();
+    for nth in (1..=cues).rev() {
+        let draft = CueDraft { topic: "lights".into(), data: "x".repeat(120).into(), ..CueDraft::default() };
+        book.give(until - 63 - nth * 15 / 2, None, &draft).unwrap();
+    }
+    book
+}
+
+/// Player 1 resumes from 200 ms away with this first reply. Gives the cues that they have taken after so many ticks.
+fn catch_up(mut rig: Rig, reply: impl Fn(CueNumber) -> CueUp, ticks: usize) -> Vec<u64> {
+    rig.gate.frontends[0].opened(rig.now, ConnectionId(1), Carrier::Datagrams);
+    let (session, purpose) = (SessionId(0), Purpose::Resume { last_input: InputNumber(0) });
+    rig.say(1, Seat(0), Up::Hello { version: VERSION, attempt: 2, session, purpose, ticket: &ticket(1) });
+    rig.say(1, Seat(0), roles(2, 0, PartnerState::Dialling));
+    let (mut heard, mut replies, mut taken) = (CueNumber(0), VecDeque::from([None; 12]), Vec::new());
+    for _ in 0..ticks {
+        rig.run(ms(33));
+        let pages = rig.cue_messages(1);
+        rig.packets.clear();
+        for page in &pages {
+            if let CueDown::Cues { after, through, cues, .. } = page
+                && *after <= heard
+            {
+                taken.extend(cues.iter().filter(|it| it.number > heard).map(|it| it.number.0));
+                heard = heard.max(*through);
+            }
+        }
+        replies.push_back((!pages.is_empty()).then_some(heard));
+        replies.pop_front().flatten().into_iter().for_each(|it| rig.say(1, Seat(0), Up::Cue(reply(it))));
+    }
+    taken
+}
+
+#[test]
+fn a_player_who_was_cut_off_for_45_seconds_has_all_their_cues_within_four() {
+    let mut rig = small_venue();
+    rig.run(ms(50_000));
+    rig.post_cues(&busy_show(180, rig.tick()));
+    rig.since = Tick(1);
+    assert_eq!(catch_up(rig, CueUp::Heard, 120), Vec::from_iter(1..=180));
+}
+
+#[test]
+fn after_a_switch_a_player_is_sent_what_holds_and_what_they_lack_but_no_ended_cue_that_they_have_had() {
+    let mut rig = small_venue();
+    rig.run(ms(60_000));
+    let (last, opening) = (rig.tick() - 100, rig.tick());
+    let mut book = busy_show(180, last);
+    book.give(last, None, &CueDraft { lasts: 900, topic: "song".into(), ..CueDraft::default() }).unwrap();
+    rig.post_cues(&CueBook::opening(opening, book.programme(last)));
+    rig.since = Tick(1);
+    let taken = catch_up(rig, |heard| CueUp::HeardAgain { heard, had: CueNumber(178) }, 30);
+    assert_eq!(taken, [179, 180, 181]);
 }

@@ -373,9 +373,8 @@ impl Control {
                 }
             });
             let from = pull.from.filter(|&from| from <= sealed);
-            let cues = Some(self.state.cues.sheet())
-                .filter(|it| pull.cues.is_some_and(|has| it.version > has))
-                .cloned();
+            let sheet = self.state.cues.sheet();
+            let cues = pull.cues.filter(|&has| sheet.version > has);
             if cluster_state.is_none() && from.is_none() && cues.is_none() {
                 return false;
             }
@@ -397,9 +396,9 @@ impl Control {
                 found: pull.receipt.map(|it| it.entry).filter(|&it| log.holds(it)).unwrap_or_default(),
             };
             // The sheet has performers' verdicts, and so waits for its mark. The rest of the pull does not wait with it.
-            if let Some(cues) = cues {
-                pull.cues = Some(cues.version);
-                let (cues, rest) = (Some(cues), control_update.clone());
+            if let Some(has) = cues {
+                pull.cues = Some(sheet.version);
+                let (cues, rest) = (Some(sheet.news_since(has).into()), control_update.clone());
                 out.send(asker, ControlUpdate { cues, cluster_state: None, terrain: None, ..rest });
                 if news.is_none() && from.is_none() {
                     return false;

@@ -245,3 +245,24 @@ fn an_off_air_cue_that_names_its_tick_cuts_nothing_before_that() {
 fn a_generation_that_opens_before_an_off_air_cue_has_started_opens_off_air() {
     assert_eq!(seconds_on_air(&[(1, 0, u32::MAX)], false), [0; 0]);
 }
+
+#[test]
+fn a_break_that_was_planned_earlier_does_not_end_an_order_to_go_off_air() {
+    assert_eq!(seconds_on_air(&[(10, 180, 30), (61, 0, u32::MAX)], true), [1, 2]);
+}
+
+#[test]
+fn a_set_list_does_not_end_the_operators_off_air_cue_even_in_a_later_generation() {
+    let says =
+        |tick, lasts| CueDraft { tick: Tick(tick), lasts, topic: OFF_AIR.into(), ..CueDraft::default() };
+    for lasts in [0, 90] {
+        let (mut book, mut bill) = (CueBook::default(), Bill::default());
+        let number = book.give(Tick(0), None, &says(100, u32::MAX)).unwrap();
+        bill.expect(book.sheet().posted());
+        let listed = Cue { number: CueNumber(number.0 + 1), by: None, says: says(300, lasts) };
+        for (tick, cues) in [(1, book.unrecorded().to_vec()), (237, vec![listed])] {
+            bill.follow(&TickEvents { tick: Tick(tick), cues, ..TickEvents::default() });
+        }
+        assert!(bill.hides(Tick(1000), Tick(1030)));
+    }
+}

@@ -113,6 +113,7 @@ fn bill_at_start_of(stretch: &Stretch) -> Bill {
     // A generation's own first tick tells the cues and the schedule.
     let cues = if opening.pruned.is_some() { opening.programme.posted() } else { &[] };
     let mut bill = Bill::new(opening.profiles, cues, opening.numbering);
+    bill.expect(opening.programme.posted());
     (bill.schedule, bill.is_off_air) = (opening.pruned.map(|cut| cut.schedule), opening.is_off_air);
     bill
 }

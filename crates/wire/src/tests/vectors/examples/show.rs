@@ -62,6 +62,9 @@ pub fn down() -> [(&'static str, Down<'static>); 9] {
 
 pub fn cue_up(message: CueUp) -> Value {
     match message {
+        CueUp::HeardAgain { heard, had } => {
+            json!({ "kind": "CuesHeard", "through": wide(heard.0), "had": wide(had.0) })
+        }
         CueUp::Heard(number) => json!({ "kind": "CuesHeard", "through": wide(number.0) }),
         CueUp::Give { body, key, draft } => {
             with_draft(json!({ "kind": "GiveCue", "body": body, "key": wide(key) }), &draft)

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use quayside_cluster::timeouts::{GATES_SILENT_TICKS, ROLL_EVERY_SWEEPS, SHOWN_OUT_TICKS};
 use quayside_wire::PlayerId;
-use quayside_world::{BodyId, TICKS_PER_SECOND};
+use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,9 @@ const SWEEP: usize = 256;
 /// Whoever is there is named within so long, even if one roll is lost.
 const NAMED_WITHIN: u64 = (2 * ROLL_EVERY_SWEEPS + 1) * TICKS_PER_SECOND;
 
+/// One entry may seal many ticks, and a new leader may wait a roll for its first gate. More than that was an outage.
+const MOST_AT_ONCE: u64 = ROLL_EVERY_SWEEPS * TICKS_PER_SECOND;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Absentee {
     Body(BodyId),
@@ -28,8 +31,8 @@ pub enum Absentee {
 /// What one entry adds to the [`Absences`].
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct AbsenceNews {
-    /// Its seal counts as absence.
-    counts: bool,
+    /// So many more seals count as absence.
+    counts: u64,
     /// For how many seals each has been away, or none if they are back.
     changes: BTreeMap<Absentee, Option<u64>>,
 }
@@ -43,7 +46,7 @@ pub struct Absences {
 
 impl Absences {
     pub fn follow(&mut self, news: &AbsenceNews) {
-        self.clock += u64::from(news.counts);
+        self.clock += news.counts;
         for (&who, away) in &news.changes {
             match away {
                 Some(away) => _ = self.since.insert(who, self.clock.saturating_sub(*away)),
@@ -68,6 +71,8 @@ pub struct Presence {
     /// The seals that this leader has counted.
     clock: u64,
     gate_spoke: Option<u64>,
+    /// The seals up to this one have been counted, or passed over.
+    counted: Option<Tick>,
     /// When this leader last heard each named. Of any other the log tells.
     named: FxHashMap<Absentee, u64>,
     /// They have been named, and the log may have them as absent.
@@ -100,7 +105,7 @@ impl Presence {
         let logged = state.absences.since.get(&who).map(|since| state.absences.clock - since);
         let away = match logged.filter(|_| !self.named.contains_key(&who)) {
             // They may be back, and their gate's roll on its way.
-            Some(away) => return away > SHOWN_OUT_TICKS && self.clock > NAMED_WITHIN,
+            Some(away) => return away > SHOWN_OUT_TICKS && self.clock > NAMED_WITHIN + MOST_AT_ONCE,
             None => self.clock - *self.named.entry(who).or_insert(self.clock),
         };
         if away > NAMED_WITHIN && logged.is_none() {
@@ -135,13 +140,17 @@ impl Presence {
         }
     }
 
-    /// Counts one seal, and returns the bodies that are to be shown out.
+    /// Counts the seals up to the next, and returns the bodies that are to be shown out.
     pub fn sweep(&mut self, state: &ControlState) -> BTreeSet<BodyId> {
-        self.news.counts = self.gate_spoke.is_some_and(|spoke| self.clock - spoke < GATES_SILENT_TICKS);
-        if !self.news.counts {
+        let counted = self.counted.get_or_insert(state.sealed);
+        // Until a new leader has heard a gate, it cannot tell whether its seals count.
+        let Some(spoke) = self.gate_spoke else { return BTreeSet::new() };
+        let seals =
+            state.sealed.next().since(std::mem::replace(counted, state.sealed.next())).min(MOST_AT_ONCE);
+        if self.clock - spoke >= GATES_SILENT_TICKS {
             return BTreeSet::new();
         }
-        self.clock += 1;
+        (self.clock, self.news.counts) = (self.clock + seals, seals);
         let mut bodies = state.members.range(self.sweep_from..).map(|(&body, _)| body);
         for body in bodies.by_ref().take(SWEEP).filter(|body| !state.leaving.contains(body)) {
             if self.has_long_gone(Absentee::Body(body), state) {

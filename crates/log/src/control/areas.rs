@@ -69,16 +69,16 @@ impl Areas {
             return;
         }
         let anywhere = (state.open_cluster_state().venue.bounds().into(), PlayerRole::Fan.into());
-        self.is_venue_full = self.is_full(anywhere).unwrap_or(self.is_venue_full);
+        self.is_venue_full = self.is_full(&anywhere).unwrap_or(self.is_venue_full);
         if let Some(area) = self.full.pop_front()
-            && self.is_full(area) != Some(false)
+            && self.is_full(&area) != Some(false)
         {
             self.full.push_back(area);
         }
     }
 
-    fn is_full(&mut self, (plot, access): Wanted) -> Option<bool> {
-        let lattice = self.landings.lattice(plot, access);
+    fn is_full(&mut self, (plot, access): &Wanted) -> Option<bool> {
+        let lattice = self.landings.lattice(plot.clone(), *access);
         let landing = self.landings.find(&lattice, &mut self.cursor);
         // Far into a lattice's laps, its places take longer to work out.
         self.cursor %= 1 << 16;
@@ -112,7 +112,7 @@ impl PlaceAllocator<'_> {
         let area =
             bounds(&joiner.area, &self.state.open_cluster_state().venue).ok_or(Turnaway::NoSuchArea)?;
         let (wanted, role) = ((area, joiner.profile.access()), joiner.profile.role);
-        match self.land(joiner, wanted) {
+        match self.land(joiner, &wanted) {
             Landing::At(place, elevation) => {
                 Ok(Dealt::At(Join { body, place, elevation, lot: self.state.landing(place), role }))
             }
@@ -126,25 +126,25 @@ impl PlaceAllocator<'_> {
     }
 
     /// A gate says where the friend is, so it is not believed beyond the area.
-    fn land(&mut self, joiner: &Joiner, wanted @ (area, access): Wanted) -> Landing {
-        let ended = self.ended.get(&wanted).copied();
+    fn land(&mut self, joiner: &Joiner, wanted @ (area, access): &Wanted) -> Landing {
+        let (ended, access) = (self.ended.get(wanted).copied(), *access);
         if let Some(landing @ (Landing::NoRoom | Landing::Full)) = ended {
             return landing;
         } else if !self.areas.knows_where_everyone_is() || !self.areas.landings.has_tries() {
             return Landing::NoRoom;
         }
         let (landings, venue) = (&mut self.areas.landings, &self.state.open_cluster_state().venue);
-        let within = if joiner.beside_anywhere { venue.bounds().into() } else { area };
+        let within = if joiner.beside_anywhere { venue.bounds().into() } else { area.clone() };
         if let Some((place, z)) =
             joiner.beside.and_then(|friend| landings.land_beside(friend, within, access))
         {
             return Landing::At(place, z);
         }
         ended.unwrap_or_else(|| {
-            let begin = || (landings.lattice(area, access), self.state.cursor(area.rect));
-            let (lattice, cursor) = self.lattices.entry(wanted).or_insert_with(begin);
+            let begin = || (landings.lattice(area.clone(), access), self.state.cursor(area.rect));
+            let (lattice, cursor) = self.lattices.entry(wanted.clone()).or_insert_with(begin);
             let landing = landings.land(lattice, cursor);
-            self.ended.extend((!matches!(landing, Landing::At(..))).then_some((wanted, landing)));
+            self.ended.extend((!matches!(landing, Landing::At(..))).then(|| (wanted.clone(), landing)));
             landing
         })
     }
@@ -168,7 +168,7 @@ pub fn bounds(area: &Area, venue: &Venue) -> Option<Plot> {
         &Area::Floor(rect, z) => {
             let heights =
                 Heights { bottom: z.saturating_add(HEADROOM - STEP), top: z.saturating_add(2 * STEP) };
-            rect.meets(venue.bounds()).then_some(Plot { rect, heights })
+            rect.meets(venue.bounds()).then_some(Plot { heights, ..rect.into() })
         }
     }
 }

@@ -8,7 +8,7 @@ use quayside_cluster::protocol::ids::Epoch;
 use quayside_cluster::protocol::message::SessionEnd;
 use quayside_cluster::protocol::set_list::SetCommand;
 use quayside_wire::{Area, NO_BODY, PlayerId};
-use quayside_world::{BodyId, Ground, Lattice, Zone};
+use quayside_world::{BodyId, Ground, Lattice, Plot, Rules, Zone};
 
 use super::areas::bounds;
 use super::rules_cues::Giver;
@@ -153,9 +153,13 @@ impl ControlState {
                     true => CallError::NotAdmitted,
                     false => CallError::NoGround,
                 };
+                // An earlier version's entry must give the place that it gave.
+                let has_outline = self.open_cluster_state().rules >= Rules::Eighth as u32;
+                let area = bounds(to, &venue)
+                    .map(|it| if has_outline { it } else { Plot { outline: Default::default(), ..it } });
                 let ground = self.ground.get_or_insert_with(|| Ground::new(&venue).into()).clone();
                 // Each starts somewhere else in the lattice, so that those who are sent to one zone do not pile up.
-                let lattice = bounds(to, &venue).map(|area| Lattice::on(ground, area, access));
+                let lattice = area.map(|area| Lattice::on(ground, area, access));
                 let place = lattice.and_then(|lattice| {
                     let place = lattice.deal_within(MOST_PLACES_TRIED, &mut body.0.into())?;
                     Some((place, lattice.elevation(place)?))

@@ -202,9 +202,12 @@ fn a_joiner_lands_on_their_friends_floor_if_their_area_holds_it() {
     let (mut landings, friend) = (Landings::default(), Place::from_metres(20.0, 5.0));
     landings.begin(Tick(1), &venue);
     let [anywhere, stalls] = [venue.bounds().into(), venue.zones["stalls"].plot()];
-    for (area, feet, floor) in
-        [(anywhere, 0.5, 0.0), (anywhere, 2.99, 3.0), (anywhere, 4.9, 3.0), (stalls, 3.0, 0.0)]
-    {
+    for (area, feet, floor) in [
+        (anywhere.clone(), 0.5, 0.0),
+        (anywhere.clone(), 2.99, 3.0),
+        (anywhere, 4.9, 3.0),
+        (stalls, 3.0, 0.0),
+    ] {
         let (place, z) = landings.land_beside((friend, units(feet)), area, PlayerRole::Fan).unwrap();
         assert!(
             z == units(floor) && Bounds::at(friend).grown(units(1.5)).contains(place),

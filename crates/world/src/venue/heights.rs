@@ -1,8 +1,10 @@
 //! Which floor is meant, where there are several over one spot.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Bounds, HEADROOM, STEP};
+use crate::{Bounds, HEADROOM, Place, STEP};
 
 /// The bottom and the top of a zone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -12,9 +14,11 @@ pub struct Heights {
 }
 
 /// Where joiners are to land: in a rectangle, on the lowest floor that some heights hold.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Plot {
     pub rect: Bounds,
+    /// Unless it is empty, only inside this. It is as a [`Zone`](crate::Zone)'s.
+    pub outline: Arc<[Place]>,
     pub heights: Heights,
 }
 
@@ -30,6 +34,6 @@ impl Heights {
 
 impl From<Bounds> for Plot {
     fn from(rect: Bounds) -> Plot {
-        Plot { rect, heights: Heights::ALL }
+        Plot { rect, outline: Default::default(), heights: Heights::ALL }
     }
 }

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use super::zone::encloses;
 use crate::body::MAX_RADIUS;
 use crate::{
     Access, Axis, Bounds, Footing, Ground, HEADROOM, Heights, Place, PlayerRole, Plot, STEP, Venue, metres,
@@ -27,6 +28,7 @@ thread_local! {
 #[derive(Clone, Debug)]
 pub struct Lattice {
     area: Bounds,
+    outline: Arc<[Place]>,
     heights: Heights,
     /// Where a centre may be.
     room: Bounds,
@@ -56,7 +58,7 @@ impl Lattice {
     /// Nobody lands on a tower in the middle of a pit. But an area that is mostly the top of something means that top.
     pub fn on(ground: Arc<Ground>, area: impl Into<Plot>, role: impl Into<Access>) -> Lattice {
         let role = role.into();
-        let Plot { rect: area, heights } = area.into();
+        let Plot { rect: area, outline, heights } = area.into();
         let area = clamped(area.union(Bounds::at(area.max)).union(Bounds::at(area.min)), ground.bounds());
         let [width, depth] = [Axis::X, Axis::Y].map(|axis| metres(area.extent(axis) as i32));
         let rows = (depth / ROW_PITCH_M).round().max(1.0);
@@ -64,14 +66,27 @@ impl Lattice {
         let room = clamped(inset(area), inset(ground.bounds()));
         let is_perch =
             |&place: &Place| matches!(ground.landing_within(heights, place, role), Some((_, Footing::Perch)));
-        let on_perches = samples(room).filter(is_perch).count() as u64 > SAMPLES * 3 / 4;
+        // A thin outline may miss every sample, but not the middle of its corners.
+        let mut inside = Vec::from_iter(samples(room).filter(|&place| encloses(&outline, place)));
+        inside.extend(middle_of(&outline).filter(|_| inside.is_empty()));
+        let on_perches = inside.iter().copied().filter(is_perch).count() > inside.len() * 3 / 4;
         let perches = if on_perches { Perches::All } else { Perches::None };
-        Lattice { area, heights, room, columns: columns as u32, rows: rows as u32, ground, role, perches }
+        Lattice {
+            area,
+            outline,
+            heights,
+            room,
+            columns: columns as u32,
+            rows: rows as u32,
+            ground,
+            role,
+            perches,
+        }
     }
 
     /// That of a part of its area. A part that is all tower does not mean the tower's top, unless the whole area does.
     pub(crate) fn part(&self, rect: Bounds) -> Lattice {
-        let part = Lattice::on(self.ground.clone(), Plot { rect, heights: self.heights }, self.role);
+        let part = Lattice::on(self.ground.clone(), Plot { rect, ..self.plot() }, self.role);
         Lattice { perches: self.perches, ..part }
     }
 
@@ -120,8 +135,14 @@ impl Lattice {
         self.area
     }
 
+    /// Whether all of a rectangle is in its area.
+    pub(crate) fn covers(&self, rect @ Bounds { min, max }: Bounds) -> bool {
+        let corners = [min, max, Place { y: max.y, ..min }, Place { y: min.y, ..max }];
+        self.area.union(rect) == self.area && corners.into_iter().all(|it| encloses(&self.outline, it))
+    }
+
     pub(crate) fn plot(&self) -> Plot {
-        Plot { rect: self.area, heights: self.heights }
+        Plot { rect: self.area, outline: self.outline.clone(), heights: self.heights }
     }
 
     /// The height at which a joiner stands at a place, if one may land there.
@@ -152,9 +173,11 @@ impl Lattice {
         let size = |rect: Bounds| metres(rect.extent(Axis::X) as i32) * metres(rect.extent(Axis::Y) as i32);
         let Some(part) = rect.overlap(self.area) else { return 0.0 };
         let is_ground = |&place: &Place| {
-            self.ground
-                .footing_within(self.heights, place, self.role)
-                .is_some_and(|it| self.takes(it.0, it.1) && count(it.0))
+            encloses(&self.outline, place)
+                && self
+                    .ground
+                    .footing_within(self.heights, place, self.role)
+                    .is_some_and(|it| self.takes(it.0, it.1) && count(it.0))
         };
         size(part) * samples(part).filter(is_ground).count() as f64 / SAMPLES as f64
     }
@@ -175,7 +198,7 @@ impl Lattice {
             self.along(Axis::X, column * 256 + row % 2 * 128 + east, u64::from(self.columns) * 256 - 128)?;
         let y = self.along(Axis::Y, row * 256 + north, (u64::from(self.rows) * 256 - 256).max(256))?;
         let place = Place { x, y };
-        self.elevation(place).map(|_| place)
+        (encloses(&self.outline, place) && self.elevation(place).is_some()).then_some(place)
     }
 
     /// The point `share / whole` of the way across the room. None if that is past the far side.
@@ -202,6 +225,13 @@ fn samples(rect: Bounds) -> impl Iterator<Item = Place> {
         rect.min.along(axis) + ((u64::from(rect.extent(axis)) * share) >> 32) as i32
     };
     (0..SAMPLES).map(sobol).map(move |[u, v]| Place { x: along(Axis::X, u), y: along(Axis::Y, v) })
+}
+
+fn middle_of(corners: &[Place]) -> Option<Place> {
+    let mean = |axis| {
+        corners.iter().map(|it| i64::from(it.along(axis))).sum::<i64>().checked_div(corners.len() as i64)
+    };
+    Some(Place { x: mean(Axis::X)? as i32, y: mean(Axis::Y)? as i32 })
 }
 
 /// Less a body's radius all round, but never less than its middle.

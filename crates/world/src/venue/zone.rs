@@ -10,9 +10,8 @@ use crate::{Access, Bounds, Heights, Place, PlayerRole, Plot};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredZone", into = "StoredZone")]
 pub struct Zone {
-    /// Where those who are sent to the zone land.
     pub rect: Bounds,
-    /// Where its rules hold, if not in all of the rectangle: a convex polygon inside that, anticlockwise.
+    /// Where it is, if not in all of the rectangle: a convex polygon inside that, anticlockwise.
     pub outline: Vec<Place>,
     /// Which floors it is on, for its rules and for those who land.
     pub heights: Heights,
@@ -92,16 +91,12 @@ impl Zone {
     }
 
     pub fn plot(&self) -> Plot {
-        Plot { rect: self.rect, heights: self.heights }
+        Plot { rect: self.rect, outline: self.outline[..].into(), heights: self.heights }
     }
 
     /// At any height, and with its edge.
     pub fn contains(&self, place: Place) -> bool {
-        let along = |from: i32, to: i32| i128::from(to) - i128::from(from);
-        let mut edges = self.outline.iter().zip(self.outline.iter().cycle().skip(1));
-        self.rect.contains(place)
-            && edges
-                .all(|(a, b)| along(a.x, b.x) * along(a.y, place.y) >= along(a.y, b.y) * along(a.x, place.x))
+        self.rect.contains(place) && encloses(&self.outline, place)
     }
 
     pub fn has_rules(&self) -> bool {
@@ -112,4 +107,11 @@ impl Zone {
         self.outline.is_empty()
             || self.outline.iter().all(|&corner| self.rect.contains(corner)) && is_convex(&self.outline)
     }
+}
+
+/// With its edge. An empty outline encloses everything.
+pub(super) fn encloses(outline: &[Place], place: Place) -> bool {
+    let along = |from: i32, to: i32| i128::from(to) - i128::from(from);
+    let mut edges = outline.iter().zip(outline.iter().cycle().skip(1));
+    edges.all(|(a, b)| along(a.x, b.x) * along(a.y, place.y) >= along(a.y, b.y) * along(a.x, place.x))
 }

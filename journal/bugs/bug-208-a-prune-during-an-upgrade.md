@@ -8,6 +8,6 @@
 
 **Test.** `prune_and_upgrade_do_not_work_on_one_store_at_once`, which fails without the fix.
 
-**Cost.** One of the two has to be run again. A file system that has no locks on folders is not guarded.
+**Cost.** One of the two has to be run again. On a file system that has no locks on folders, `upgrade` refuses to go through the store.
 
 **Review,** on the real program. With `upgrade` held up at each of three of the store's folders, `prune` was refused, and the store then replayed and restored. The other order, and the test, were only read.

@@ -27,6 +27,8 @@ Leftovers are still written where the store lacks them, and one that differs fro
 The search of `crates/history` could not have found it: its model does not have the server's outboxes.
 
 **A wrong guess.** We first suspected an archive that had yet to hear of its cluster's last start, for which `Places::may_be_behind` gives one look's grace. That was added for a failure like this one, from an inferred cause.
-It is not on this path. It stays, as its test shows a real case, but it is still a grace and no rule: an archive that is behind for two looks opens a branch.
+It is not on this path. Its test shows a real case, but it was a grace and no rule: an archive that was behind for two looks opened a branch (J6).
+It is now a rule. A start that is in a stored file was logged before the archive saw that file. So the archive branches only once it has a cluster state that has archived a tick from after that moment, and still lacks the start.
+The test now hears a replica that is behind for nine looks. A cluster that has stopped over the fork opens its branch by another way, `note_fork`.
 
 **Found by reading.** An archive asked what the store lacked, and then listed it. If another delivered and stored a segment in between, that segment looked foreign. It now lists first. No test strikes between the two.

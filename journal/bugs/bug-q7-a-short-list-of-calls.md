@@ -40,4 +40,7 @@ The test is `so_does_a_reader_who_has_only_the_store`, which was expected to fai
 
 The note that was rejected above now exists: see [one checked read](../one-checked-read.md#where-history-ends). It shows the loss of the last segments together with their doubles.
 
-What is left is the case of the proof: a store that has gone back with all its files, the note included. That is a limit and no longer an open bug, so its expected failure is gone. `replay --calls` says that its list may be short for that reason.
+What is left is the case of the proof: a store that has gone back with all its files, the note included. Its expected failure is `a_reader_knows_that_a_store_has_been_rolled_back_with_its_doubles`. `replay --calls` says that its list may be short for that reason.
+
+To have `restore` demand `--accept-loss` for a history that ends long ago, unless a note shows a clean stop, was weighed and dropped. A backup that is made during a stop has that note, however much has been played since, and one that is a minute old looks fresh.
+It would also refuse every store of an earlier release, which has no such note. Only something outside the store can tell, and `--old-parts` reads what there is.

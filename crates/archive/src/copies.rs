@@ -40,14 +40,25 @@ pub struct Tend {
     pub lineage: Lineage,
     /// Where the log says that history ends.
     pub head: Head,
+    pub freshness: Freshness,
     /// To be stored.
     pub received: HistoryFiles,
     /// To be read, for another archive.
     pub wanted: Vec<FileId>,
+    /// Another copy has been heard from, and none has an opening to give to this one.
+    pub has_all_openings: bool,
     /// Also look for holes and rot.
     pub surveys: bool,
     /// Where the other archives' copies are, as far as they have said.
     pub places: BTreeMap<Address, String>,
+}
+
+/// How old a cluster state may be. The replica that gave it may be behind.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Freshness {
+    pub now: Time,
+    /// It has all that was logged before this time.
+    pub as_of: Time,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -304,8 +315,13 @@ impl Copies {
         out.begin(Job::Tend(Box::new(Tend {
             lineage: state.lineage,
             head: state.head,
+            freshness: Freshness { now, as_of: state.schedule.start_of(state.archived) },
             received: std::mem::take(&mut self.received),
             wanted: wanted.unwrap_or_default(),
+            has_all_openings: self.own.is_some()
+                && !self.last_offers.is_empty()
+                && !self.offers.is_empty()
+                && !self.lacking.has_any(FileKind::Opening),
             surveys: is_due && is_level && self.own.is_some(),
             places: self.places.clone(),
         })));

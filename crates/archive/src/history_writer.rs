@@ -21,6 +21,7 @@ use quayside_world::{Input, Tick};
 
 use super::copies::Copies;
 use super::history_checkpoint::HistoryCheckpoint;
+use super::latest_calls::CallWatcher;
 use super::{Job, Shipping, TickLog, Upload};
 
 /// The fewest ticks that one pull asks for. An archive that is behind asks for all that it lacks, or slow answers
@@ -61,6 +62,7 @@ pub(super) struct HistoryWriter {
     /// By shard.
     sources: Vec<Source>,
     pub history_checkpoint: HistoryCheckpoint,
+    call_watcher: CallWatcher,
     next_wake: Time,
 }
 
@@ -94,6 +96,7 @@ impl HistoryWriter {
             state: WriterState::Standby,
             sources: vec![Source::new(layout, id.index()); layout.shards.into()],
             history_checkpoint: HistoryCheckpoint::default(),
+            call_watcher: CallWatcher::new(id),
             next_wake: Time::NEVER,
         }
     }
@@ -179,10 +182,12 @@ impl HistoryWriter {
         if !matches!(self.state, WriterState::Standby) {
             self.next_wake = self.next_wake.min(self.history_checkpoint.ask(now, self.layout, out));
         }
-        control.keep_from(match &self.state {
+        let unwatched = self.call_watcher.wake(cluster_state, control, out);
+        let ungathered = match &self.state {
             WriterState::Gathering(gathering) => gathering.next_tick_events(),
             _ => None,
-        });
+        };
+        control.keep_from(Some(ungathered.map_or(unwatched, |it| it.min(unwatched))));
         self.unlogged.retain(|&segment| segment > cluster_state.archived);
         let is_safe = copies.is_none_or(|it| self.unlogged.iter().all(|&segment| it.most_have(segment)));
         if self.shipped.0 > cluster_state.archived && is_safe {

@@ -7,6 +7,7 @@ mod checkpoint_store;
 mod copies;
 mod history_checkpoint;
 mod history_writer;
+mod latest_calls;
 mod mark;
 mod outboxes;
 mod receipts;
@@ -22,9 +23,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use checkpoint_store::CheckpointStore;
 use copies::Copies;
-pub use copies::{Tend, Tended, Unbroken};
+pub use copies::{Freshness, Tend, Tended, Unbroken};
 use history_writer::HistoryWriter;
 pub use history_writer::MOST_SEGMENTS;
+pub use latest_calls::LatestCalls;
 use mark::KeptMark;
 use outboxes::Outboxes;
 pub use outboxes::{Completion, OutboxDone, OutboxJob};
@@ -91,6 +93,8 @@ pub enum Job {
     /// Start sending this to the object store. The job must not wait for the store, because checkpoints
     /// queue behind it. No other upload is on its way.
     Ship(Arc<Upload>),
+    /// Start sending these to the object store. Nobody waits for that, and a segment follows in any case.
+    StoreCalls(Box<LatestCalls>),
     /// Tell what has become of the upload.
     Track,
     /// Start to look for any history in the object store, or tell what was found. It must not wait for the store.
@@ -121,6 +125,7 @@ pub enum Done {
     /// The answer to a `Load` or a `Rebuild` of a generation's first checkpoint: what this machine computes it to be.
     Derived(FullCheckpoint),
     Discarded,
+    CallsPassedOn,
     /// Nothing, if the disk refused.
     MarkSaved(Option<Receipt>),
     /// The answer to both [`Job::Ship`] and [`Job::Track`].
@@ -313,7 +318,7 @@ impl Part for Archive {
             Done::Loaded(tick, full_checkpoint) => self.checkpoint_store.loaded(tick, full_checkpoint),
             Done::LoadedLast(full_checkpoint) => self.checkpoint_store.loaded_last(full_checkpoint),
             Done::Derived(opening) => self.checkpoint_store.derived(opening, out),
-            Done::Discarded => {}
+            Done::Discarded | Done::CallsPassedOn => {}
             Done::Outbox(done) => self.outboxes.finish(now, done, out),
             Done::MarkSaved(mark) => self.mark.saved(mark),
             Done::HistorySought(found) => {

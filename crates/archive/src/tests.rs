@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use quayside_cluster::protocol::address::{DirectorId, Group, NodeId, ReplicaId};
 use quayside_cluster::protocol::airing::Tuning;
+use quayside_cluster::protocol::calls::{Action, CallId, CallRecord};
 use quayside_cluster::protocol::control::{ClusterState, Proposal};
 use quayside_cluster::protocol::history::SEGMENT_TICKS;
 use quayside_cluster::protocol::ids::LotId;
@@ -49,6 +50,8 @@ struct Machine {
     says_it_has_caught_up: bool,
     /// What it computes the generation's first checkpoint to be.
     derives: Option<FullCheckpoint>,
+    /// The ticks of those that it has last stored.
+    latest_calls: Vec<u64>,
 }
 
 struct Rig {
@@ -68,6 +71,8 @@ struct Rig {
     sent: usize,
     /// The shards answer only in every so many milliseconds.
     shard_pause: u64,
+    /// The ticks in which a steward is dismissed.
+    dismissals: Vec<u64>,
     held: Vec<(Address, usize, Message)>,
 }
 
@@ -86,6 +91,12 @@ fn checkpoint(tick: u64) -> Arc<Checkpoint> {
         lots: vec![lot(0), lot(1)],
         ..Checkpoint::opening(Venue::plaza())
     })
+}
+
+fn dismissal(tick: Tick) -> CallRecord {
+    let (by, body, name, cue, refused, login) = Default::default();
+    let action = Action::Dismiss { name: "thief".into() };
+    CallRecord { id: CallId(tick.0), tick, by, action, body, name, cue, refused, login }
 }
 
 fn segment(tick: Tick) -> FileId {
@@ -150,6 +161,7 @@ impl Rig {
             rebuilt: None,
             sent: 0,
             shard_pause: 1,
+            dismissals: Vec::new(),
             held: Vec::new(),
         };
         (0..3).for_each(|at| rig.start(at));
@@ -277,6 +289,10 @@ impl Rig {
                 machine.upload = Some(upload);
                 Done::Shipping(Shipping::UnderWay)
             }
+            Job::StoreCalls(calls) => {
+                machine.latest_calls = calls.ticks.iter().map(|it| it.tick.0).collect();
+                Done::CallsPassedOn
+            }
             Job::SeekHistory => Done::HistorySought(Some(!self.store.is_empty())),
             Job::SaveMark(mark) => Done::MarkSaved(Some(mark)),
             Job::NoteFork(_) => Done::ForkNoted(None),
@@ -365,8 +381,11 @@ impl Rig {
             (_, Message::AskRegister(ask)) => Register { tick: ask.tick, bytes: "who".into() }.into(),
             (_, Message::PullControl(pull)) => {
                 let ticks = pull.from.into_iter().flat_map(|from| from.through(sealed).take(20));
-                let tick_events =
-                    ticks.map(|tick| Arc::new(TickEvents { tick, ..TickEvents::default() })).collect();
+                let events_of = |tick: Tick| {
+                    let calls = Vec::from_iter(self.dismissals.contains(&tick.0).then(|| dismissal(tick)));
+                    Arc::new(TickEvents { tick, calls, ..TickEvents::default() })
+                };
+                let tick_events = ticks.map(events_of).collect();
                 ControlUpdate {
                     terrain: Some(Default::default()),
                     version: self.cluster_state.version,
@@ -751,7 +770,11 @@ fn a_generations_first_bodies_are_given_out_only_once_two_archives_have_computed
 fn an_archive_helps_to_keep_no_checkpoint_until_the_log_has_its_word_on_the_broadcast() {
     let (mut rig, id) = (Rig::new(), ArchiveId(0));
     for channel in [Some(Channel::of("live")), None] {
-        rig.cluster_state.airing.tune(id, Tuning { channel, after: 0, archives: 3 }, Tick(0));
+        rig.cluster_state.airing.tune(
+            id,
+            Tuning { channel, after: 0, archives: 3, is_one_vote: true },
+            Tick(0),
+        );
         rig.cluster_state.version += 1;
         rig.run(500);
         rig.offer(0, 30);
@@ -861,4 +884,16 @@ fn an_archive_that_hears_no_other_covers_none_once_history_has_gone_on() {
     rig.cluster_state.head = Head::at(rig.cluster_state.archived, Default::default());
     rig.run(3_000);
     assert_eq!((rig.machines[1].says_it_lacks, rig.machines[1].says_it_covers.len()), (0, 0));
+}
+
+#[test]
+fn every_archive_stores_a_dismissal_at_once_and_again_with_the_next_until_a_segment_has_it() {
+    let mut rig = Rig { dismissals: vec![125, 145, 305], ..Rig::new() };
+    for (tick, stored) in [(125, &[125][..]), (145, &[125, 145]), (305, &[305])] {
+        // This log seals a tick ten ticks late.
+        let due = rig.cluster_state.schedule.start_of(Tick(tick + 10 + 5));
+        rig.run(due.since(rig.now).as_millis() as u64);
+        assert!(!rig.store.contains_key(&Tick(tick)));
+        assert_eq!(rig.machines.each_ref().map(|it| &it.latest_calls[..]), [stored; 3]);
+    }
 }

@@ -31,7 +31,12 @@ impl Tuner {
     pub fn wake(&mut self, now: Time, control: &ControlClient, out: &mut Outbox<Job>) {
         let Some(airing) = control.cluster_state().map(|it| &it.airing) else { return };
         if !self.is_logged(airing) && now >= self.propose_at {
-            let tuning = Tuning { channel: self.channel, after: airing.changes, archives: self.archives };
+            let tuning = Tuning {
+                channel: self.channel,
+                after: airing.changes,
+                archives: self.archives,
+                is_one_vote: true,
+            };
             control.propose(Proposal::Tuned(tuning), out);
             self.propose_at = now + PROPOSE_EVERY;
         }

@@ -165,6 +165,9 @@ fn change(conductor: Conductor, advice: &[String], dry_run: bool, yes: bool) -> 
     let mut tell = |step| say(&format!("{:7.2} s  {}", began.elapsed().as_secs_f64(), describe(step)));
     let stop = conductor.conduct(dry_run, &mut tell)?;
     if !dry_run {
+        if conductor.keeps_less() {
+            crate::claim::agree_to_its_retention(conductor.wanted())?;
+        }
         conductor.confirm()?;
     }
     say(&match stop {

@@ -2,6 +2,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use quayside_cluster::protocol::lineage::Lineage;
 use quayside_host::config::{Sharing, StorePlace};
 use quayside_host::home::Home;
@@ -16,7 +17,8 @@ const ARCHIVES_WRITE_WITHIN: Duration = Duration::from_secs(15);
 /// Says that a running cluster is the real one: its branch of the store becomes the live history.
 ///
 /// It is for a cluster that has been moved to other disks, or beside which a copy has run, and for a store that is new, has lost
-/// files for good, or in which some have rotted. Nothing in the store is replaced or deleted, and a hole stays a hole.
+/// files for good, or in which some have rotted. It also lets the archives prune a shared store as `[history]` in FILE
+/// says. Nothing in the store is replaced or deleted, and a hole stays a hole.
 /// The archives go on at once. It then reads the whole store, to accept the rot that is there.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  quayside claim --config show/cluster.toml")]
@@ -77,6 +79,7 @@ impl Options {
         let is_ours = |tick, link| self.same_history || operator.has_stored(tick, link);
         let claimed = history.hand_to(ours, state.head.into(), is_ours).map_err(cannot)?;
         println!("{place} is now claimed by {ours}.");
+        agree_to_its_retention(&operator.config)?;
         tell_of_the_other(&claimed);
         if claimed.lacks_its_past {
             println!(
@@ -93,6 +96,17 @@ impl Options {
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+/// Lets the archives prune a shared store as this file says.
+pub fn agree_to_its_retention(config: &Config) -> anyhow::Result<()> {
+    let place = StorePlace::of(config)?;
+    if Sharing::of(config, &place) == Sharing::Shared {
+        History::open(&place).and_then(|history| history.agree_to(config.history)).with_context(|| {
+            format!("{place} has not been told of `[history]`; run `quayside claim` where it can be reached")
+        })?;
+    }
+    Ok(())
 }
 
 /// Each archive keeps a copy of the history on its own machine.

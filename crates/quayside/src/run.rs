@@ -8,7 +8,7 @@ use quayside_host::home::Home;
 use quayside_host::process::THIS_PROGRAM;
 use quayside_host::{Config, Launch, misuse};
 use quayside_operations::change::{Agent, start_again};
-use quayside_operations::launcher::{Interrupt, Launcher, Supervisor, outlive_the_terminal};
+use quayside_operations::launcher::{Interrupt, Launcher, Signal, Supervisor, outlive_the_terminal};
 use quayside_operations::repair::Roster;
 
 use crate::logging;
@@ -113,6 +113,8 @@ fn run_machine(mut launcher: Launcher, machine: MachineId, accepts_programs: boo
             return Err(start_again(&program, &agent.environment("")));
         }
     }
+    let signal = if interrupt.asks_to_drain() { Signal::TERM } else { Signal::INT };
+    supervisor.launcher.store_the_last_ticks(signal).iter().for_each(|news| logging::say(news));
     if interrupt.asks_to_drain() {
         supervisor.drain();
     }

@@ -12,7 +12,7 @@ use quayside_host::keys::certificate;
 use quayside_host::process::THIS_PROGRAM;
 use quayside_host::{Config, keys, misuse};
 use quayside_operations::change::{Agent, SWITCHED, start_again};
-use quayside_operations::launcher::{Interrupt, Launcher, Supervisor};
+use quayside_operations::launcher::{Interrupt, Launcher, Signal, Supervisor};
 use quayside_server::Operator;
 use quayside_store::archive::History;
 use quayside_store::generation;
@@ -123,6 +123,7 @@ impl Options {
             }
         }
         progress.say("Stopping.");
+        supervisor.launcher.store_the_last_ticks(Signal::INT).iter().for_each(|news| progress.say(news));
         supervisor.launcher.stop();
         Ok(ExitCode::SUCCESS)
     }

@@ -16,7 +16,8 @@ pub fn run(shell: Shell, id: ArchiveId) -> anyhow::Result<()> {
     let Launch { config, data, build, .. } = shell.launch.clone();
     let machine = config.post(Address::Archive(id))?.machine;
     let place = StorePlace::of(&config)?;
-    let uploader = Uploader::new(Sharing::of(&config, &place), build).in_copy_of(shell.copy_of()).on_disk(
+    let sharing = Sharing::of(&config, &place);
+    let uploader = Uploader::new(sharing, build).in_copy_of(shell.copy_of()).on_disk(
         &config,
         Address::Archive(id),
         &data,
@@ -25,7 +26,7 @@ pub fn run(shell: Shell, id: ArchiveId) -> anyhow::Result<()> {
     let archive = new(config.layout, id, machine).having_served(shell.knows_of_a_world());
     let monitor = shell.monitor.clone();
     let pruner = (!config.history.keeps_all())
-        .then(|| Pruner::start(config.history, place.clone(), move |it| monitor.note_pruning(it)))
+        .then(|| Pruner::start(config.history, (place.clone(), sharing), move |it| monitor.note_pruning(it)))
         .transpose()?;
     let reach = move |may_create| if may_create { History::create(&place) } else { History::open(&place) };
     let worker = ArchiveWorker::with_pruner(&data, uploader, pruner, Arc::new(reach))?;

@@ -72,7 +72,20 @@ impl Route for Routes {
                 let airs = state.filter(|_| !status.out_of_touch).and_then(|it| Airs::of(&it.airing, own));
                 let is_trusted = status.healthy && !status.unproven;
                 let report = Report { is_trusted, is_stuck: status.disk_refuses, ..told.report };
-                Reply::json(&Whereabouts { is_ready: status.ready, report, silent, covers, airs, ..told })
+                let (is_ready, is_going) = (status.ready, status.going);
+                let (present_tick, archived_tick) =
+                    (self.monitor.vitals().present_tick(), status.archived_tick);
+                Reply::json(&Whereabouts {
+                    is_ready,
+                    is_going,
+                    present_tick,
+                    archived_tick,
+                    report,
+                    silent,
+                    covers,
+                    airs,
+                    ..told
+                })
             }
             "/challenge" if !self.is_allowed(request) => Reply::text(401, NOT_THE_OPERATOR),
             "/challenge" => Reply::text(200, &self.challenge.lock().expect("no holder panics").to_string()),

@@ -9,6 +9,7 @@ use quayside_cluster::protocol::airing::{Airing, Channel};
 use quayside_cluster::repair::Report;
 use quayside_host::config::{Broadcast, Moves, teams};
 use quayside_host::{Config, Misuse, misuse};
+use quayside_world::Tick;
 use serde::{Deserialize, Serialize};
 
 use crate::ask::Monitors;
@@ -28,6 +29,15 @@ pub struct Whereabouts {
     pub covers: Vec<ArchiveId>,
     #[serde(default)]
     pub airs: Option<Airs>,
+    /// It has been asked to end.
+    #[serde(default)]
+    pub is_going: bool,
+    /// An archive's: by the schedule, however far the log is behind that.
+    #[serde(default)]
+    pub present_tick: Option<Tick>,
+    /// An archive's: the last that the log knows the store to have.
+    #[serde(default)]
+    pub archived_tick: Option<Tick>,
 }
 
 /// The broadcast, as the log has it. An archive's file counts as the operator's word on that, so a new archive's must agree.

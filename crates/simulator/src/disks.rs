@@ -116,6 +116,7 @@ impl Disk {
                 *on_the_way = Some(upload);
                 Done::Shipping(Shipping::UnderWay)
             }
+            Job::StoreCalls(_) => Done::CallsPassedOn,
             Job::Tend(_) | Job::TrackTending => unreachable!("all archives reach one store"),
             Job::Outbox(_) => unreachable!("no archive is given an outbox"),
             Job::SeekHistory => Done::HistorySought((!store.away).then_some(!store.uploads.is_empty())),

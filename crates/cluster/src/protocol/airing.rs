@@ -1,7 +1,7 @@
 //! Whether the broadcast is on, as the log has it. See `journal/a-broadcast-of-files.md`.
 //!
 //! The operator says so in each archive's file, and those differ for a while: in a rolling restart, or if one is down. So the
-//! log keeps what each archive last said, and only a change of that counts. One that comes back with an old file changes nothing.
+//! log keeps what each archive last said, and goes by most of them. One that comes back with an old file changes nothing.
 
 use std::collections::BTreeMap;
 
@@ -29,6 +29,9 @@ pub struct Tuning {
     pub after: u64,
     /// How many the cluster has.
     pub archives: u8,
+    /// Before format 8, the first archive to leave a channel switched it off.
+    #[serde(default)]
+    pub is_one_vote: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,11 +68,13 @@ impl Airing {
         tuning.after == self.changes && tuning.channel != self.channel_of(archive)
     }
 
-    /// The first archive to leave a channel switches it off, and one that joins most of them on it switches it on.
+    /// One that joins most of the archives on a channel switches it on, and one that leaves fewer on it switches it off.
     pub fn tune(&mut self, archive: ArchiveId, tuning: Tuning, sealed: Tick) {
         self.changes += 1;
         let left = self.channels.remove(&archive);
-        self.is_switched_off |= self.on.take_if(|&mut (on, _)| Some(on) == left).is_some();
+        let remaining = self.channels.iter().filter(|it| it.0.0 < tuning.archives && Some(*it.1) == left);
+        let is_outvoted = tuning.is_one_vote && 2 * remaining.count() > tuning.archives.into();
+        self.is_switched_off |= self.on.take_if(|&mut (on, _)| Some(on) == left && !is_outvoted).is_some();
         let Some(channel) = tuning.channel else { return };
         self.channels.insert(archive, channel);
         self.channels.retain(|archive, _| archive.0 < tuning.archives);
@@ -85,11 +90,11 @@ mod tests {
     use super::*;
 
     /// Each start is an archive and its `to`, a tick after the last. Gives since when "a" is on.
-    fn after(starts: &[(u8, &str)]) -> (Option<u64>, bool) {
+    fn after(is_one_vote: bool, starts: &[(u8, &str)]) -> (Option<u64>, bool) {
         let mut airing = Airing::default();
         for (tick, &(archive, to)) in (1..).zip(starts) {
             let channel = (!to.is_empty()).then(|| Channel::of(to));
-            let tuning = Tuning { channel, after: airing.changes, archives: 3 };
+            let tuning = Tuning { channel, after: airing.changes, archives: 3, is_one_vote };
             if airing.is_changed_by(ArchiveId(archive), tuning) {
                 airing.tune(ArchiveId(archive), tuning, Tick(tick));
                 let late = Tuning { channel: Some(Channel::of("late")), ..tuning };
@@ -100,9 +105,21 @@ mod tests {
     }
 
     #[test]
-    fn one_archive_switches_it_off_most_switch_it_on_and_an_old_file_does_neither() {
-        assert_eq!(after(&[(0, ""), (1, "a")]), (None, false));
-        let then = |more: &[(u8, &str)]| after(&[&[(0, "a"), (1, "a"), (2, "a")], more].concat());
+    fn most_archives_switch_it_on_or_off_and_one_old_file_does_neither() {
+        let then = |more: &[(u8, &str)]| after(true, &[&[(0, "a"), (1, "a"), (2, "a")], more].concat());
+        assert_eq!(then(&[(0, "")]), (Some(2), false));
+        assert_eq!(then(&[(0, "b"), (0, "a"), (1, "")]), (Some(2), false));
+        assert_eq!(then(&[(0, ""), (1, "")]), (None, true));
+        assert_eq!(then(&[(0, ""), (1, ""), (2, "a")]), (None, true));
+        assert_eq!(then(&[(0, ""), (1, ""), (0, "a")]), (Some(6), false));
+        assert_eq!(then(&[(0, "b"), (1, "b"), (2, "a")]), (None, false));
+    }
+
+    #[test]
+    fn in_an_earlier_formats_log_one_archive_switches_it_off_most_switch_it_on_and_an_old_file_does_neither()
+    {
+        assert_eq!(after(false, &[(0, ""), (1, "a")]), (None, false));
+        let then = |more: &[(u8, &str)]| after(false, &[&[(0, "a"), (1, "a"), (2, "a")], more].concat());
         assert_eq!(then(&[(0, "a")]), (Some(2), false));
         assert_eq!(then(&[(0, "")]), (None, true));
         assert_eq!(then(&[(0, ""), (1, "a"), (2, "a")]), (None, true));

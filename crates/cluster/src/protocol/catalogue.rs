@@ -53,6 +53,10 @@ impl Catalogue {
         file.bit().is_some_and(|bit| self.files[file.kind as usize].contains(bit))
     }
 
+    pub fn has_any(&self, kind: FileKind) -> bool {
+        !self.files[kind as usize].is_empty()
+    }
+
     pub fn remove(&mut self, file: FileId) {
         file.bit().into_iter().for_each(|bit| _ = self.files[file.kind as usize].remove(bit));
     }

@@ -10,6 +10,7 @@ use crate::protocol::assignment::Assignment;
 use crate::protocol::calls::CallRecord;
 use crate::protocol::cue_sheet::Source;
 use crate::protocol::ids::{LotId, PlanId};
+use crate::protocol::lineage::ClusterId;
 use crate::protocol::memos::{Belongings, MemoEvents, Return};
 use crate::protocol::rewards::{Offer, RewardEvents};
 use crate::protocol::set_list::SetChange;
@@ -63,6 +64,9 @@ pub struct TickEvents {
     /// If it changes, or the broadcast moves: whether the operator has switched that off, from this tick on.
     #[serde(default)]
     pub off_air: Option<bool>,
+    /// If the cluster has taken a new name since the tick before, as its folders were copied or moved.
+    #[serde(default)]
+    pub renamed: Option<ClusterId>,
     /// If there are any, this tick's leavers keep their memos.
     #[serde(default)]
     pub memos: Option<Box<MemoEvents>>,

@@ -37,6 +37,14 @@ impl Retention {
     pub fn keeps_all(&self) -> bool {
         *self == Retention::default()
     }
+
+    /// Keeps whatever either of the two does.
+    pub fn or_more(self, other: Retention) -> Retention {
+        Retention {
+            keep_for: self.keep_for.zip(other.keep_for).map(|(one, other)| Age(one.0.max(other.0))),
+            when_full: if self.when_full == other.when_full { self.when_full } else { WhenFull::Wait },
+        }
+    }
 }
 
 impl FromStr for WhenFull {

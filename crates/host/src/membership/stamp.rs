@@ -161,6 +161,11 @@ impl Stamp {
         })
     }
 
+    /// Whether a folder has been prepared for a machine, and has yet to run there.
+    pub fn is_on_its_way(folder: &Path) -> bool {
+        Stamp::under_any_rules(folder).is_some_and(|it| it.location.is_none() && it.bound_for.is_some())
+    }
+
     /// The lineage in a folder that has run where it now is.
     pub fn lineage_in_place(folder: &Path, host: &str) -> Option<Lineage> {
         let stamp = Stamp::under_any_rules(folder)?;

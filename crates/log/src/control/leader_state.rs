@@ -117,6 +117,7 @@ impl LeaderState {
             leaves: gone.iter().map(|body| (*body, state.members[body].lot)).collect(),
             assignment: state.pending.reassign.then(|| cluster_state.assignment.clone()),
             announced: state.pending.announced.clone(),
+            renamed: state.pending.renamed,
             numbering: cluster_state.admission.numbering.is_none().then(|| draw_numbering(state, settings)),
             ..state.answered_calls()
         };

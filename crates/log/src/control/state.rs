@@ -12,7 +12,7 @@ use quayside_cluster::protocol::control::{ClusterState, Plan, Proposal};
 use quayside_cluster::protocol::entry::Entry;
 use quayside_cluster::protocol::finality::Checkpoint;
 use quayside_cluster::protocol::ids::{Epoch, LotId, PlanId, SessionKey};
-use quayside_cluster::protocol::lineage::{Lineage, Start};
+use quayside_cluster::protocol::lineage::{ClusterId, Lineage, Start};
 use quayside_cluster::protocol::memos::Recorded;
 use quayside_cluster::protocol::message::{Admitted, SessionEnd};
 use quayside_cluster::protocol::rewards::Settled;
@@ -181,6 +181,8 @@ pub struct PendingChanges {
     #[serde(default)]
     pub off_air: Option<bool>,
     #[serde(default)]
+    pub renamed: Option<ClusterId>,
+    #[serde(default)]
     pub memos: Option<Recorded>,
     #[serde(default)]
     pub rewards: Option<Settled>,
@@ -340,7 +342,9 @@ impl ControlState {
         self.cues.precedes_format_6 = control_entry.precedes_format_6;
         self.secret = self.secret.or(control_entry.secret);
         if let Some(start) = control_entry.start {
+            let is_renamed = start.copy_of == Some(self.lineage().cluster);
             self.revise(|cluster_state| cluster_state.lineage.add(start));
+            self.pending.renamed = is_renamed.then(|| self.lineage().cluster).or(self.pending.renamed);
         }
         for &(area, cursor) in &control_entry.cursors {
             self.cursors.retain(|&(known, _)| known != area);

@@ -16,7 +16,7 @@ use super::seconds;
 fn a_broadcast_that_one_archives_word_moves_to_another_place_is_recorded_as_switched() {
     let mut rig = Rig::small(1).with_players(1);
     for (after, (archive, to)) in (0..).zip([(0, "a"), (1, "a"), (2, "b"), (0, "b")]) {
-        let tuning = Tuning { channel: Some(Channel::of(to)), after, archives: 3 };
+        let tuning = Tuning { channel: Some(Channel::of(to)), after, archives: 3, is_one_vote: true };
         rig.decree(Address::Archive(ArchiveId(archive)), Proposal::Tuned(tuning));
     }
     rig.run_for(seconds(1));

@@ -2,6 +2,7 @@
 
 mod child;
 mod cores;
+mod last_ticks;
 mod supervise;
 
 use std::collections::BTreeMap;
@@ -18,13 +19,16 @@ use quayside_host::{Config, process};
 
 use anyhow::Context;
 use quayside_cluster::Address;
+use quayside_server::ask::Monitors;
 pub use rustix::process::Signal;
 
 pub use self::child::{Child, Usage};
 pub use self::cores::Cores;
+use self::last_ticks::{LastTicks, Look, Lookout, confirms};
 pub use self::supervise::{Interrupt, Supervisor, outlive_the_terminal};
 
 const STOP_WITHIN: Duration = Duration::from_secs(3);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Ticks stand still meanwhile.
 const HANG_UP_WITHIN: Duration = Duration::from_millis(200);
 
@@ -160,6 +164,32 @@ impl Launcher {
         let log = fs::read_to_string(self.home.log(process)).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
         lines[lines.len().saturating_sub(3)..].join("\n")
+    }
+
+    /// The first half of a clean stop. It sends `signal` to the gates and directors, and waits until the store has all that they
+    /// have confirmed. Gives what an operator must know if it has not.
+    pub fn store_the_last_ticks(&mut self, signal: Signal) -> Option<String> {
+        if self.is_halted || !self.running.keys().any(|part| part.has_disk()) {
+            return None;
+        }
+        let warning = format!(
+            "The store may lack the last ticks. The log keeps those in {}, and they are stored once the cluster runs again.",
+            self.home.disks().display()
+        );
+        let Ok(mut lookout) = Monitors::new(&self.config).map(Lookout::new) else { return Some(warning) };
+        let mut fronts = Vec::from_iter(self.running.iter_mut().filter(|it| confirms(*it.0)).map(|it| it.1));
+        fronts.iter().for_each(|child| [signal, Signal::CONT].into_iter().for_each(|it| child.signal(it)));
+        let (began, mut last_ticks) = (Instant::now(), LastTicks::default());
+        loop {
+            let has_own = fronts.iter_mut().any(|child| child.ended().is_none());
+            let look = lookout.look();
+            match last_ticks
+                .follow(began.elapsed(), Look { is_confirming: look.is_confirming || has_own, ..look })
+            {
+                Some(has_all) => return (!has_all).then_some(warning),
+                None => sleep(LOOK_EVERY),
+            }
+        }
     }
 
     /// Stops every part. None hands its work over, as there is nobody to take it.

@@ -111,6 +111,11 @@ fn try_out_and_then_go_on(is_shared: bool) {
     wait_until("it is in the live history", || archived(&config).0 > opens_after && has_ban(3));
     assert_eq!([1, 2].map(has_ban), [true, false]);
     wait_until("history replays", || quayside(top, &format!("replay {store}")).status.success());
+    let name = operator.cluster_state().unwrap().lineage.cluster.to_string();
+    wait_until("the feed has the name that the carried cluster has taken", || {
+        let events = String::from_utf8(quayside(top, &format!("replay {store} --events")).stdout).unwrap();
+        events.lines().rfind(|it| it.contains(r#""kind":"generation""#)).is_some_and(|it| it.contains(&name))
+    });
 }
 
 #[test]
@@ -122,4 +127,18 @@ fn a_trial_on_the_very_machines_leaves_the_store_to_the_cluster_that_claims_it()
 fn a_trial_on_the_very_machines_leaves_each_ones_copy_of_history_to_the_cluster_that_claims_them_all_at_once()
 {
     try_out_and_then_go_on(false);
+}
+
+#[test]
+fn upgrade_refuses_to_take_over_with_folders_that_were_left_behind_when_they_were_carried() {
+    let top = crate::released::unpacked();
+    let top = top.path();
+    let mut config = Config::load(&top.join("show/cluster.toml")).unwrap();
+    for post in config.parts.values_mut() {
+        post.inner = post.inner.replace("127.0.0.1", &format!("127.0.0.{}", 1 + post.machine.0));
+    }
+    config.save().unwrap();
+    succeed(top, "upgrade --data show --take-over");
+    let output = quayside(top, "upgrade --data show --anew --take-over");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("have never run"), "{output:?}");
 }

@@ -228,20 +228,27 @@ fn a_store_with_nothing_but_checkpoints_is_restored_from_the_last() {
 }
 
 #[test]
-fn the_calls_that_are_undone_are_listed_from_a_control_replicas_disk_that_is_left() {
+fn a_ban_that_the_store_lacks_is_kept_from_a_control_replicas_disk_that_is_left() {
     let top = unpacked();
     let (folder, store) = (top.path(), top.path().join("store"));
     let calls = succeed(folder, "replay show --calls");
-    let ban = calls.lines().rfind(|it| it.contains(": ban player")).unwrap();
-    let tick: u64 = ban.split(' ').nth(1).unwrap().parse().unwrap();
+    restore(folder, "whole", "--store show/history");
+    let banned_in = |name: &str| opened(&folder.join(name).join("history")).1.1.banned;
+    let tick = banned_in("whole").values().map(|call| call.tick.0).max().unwrap();
+    let ban =
+        calls.lines().find(|it| it.starts_with(&format!("tick {tick} ")) && it.contains(": ban ")).unwrap();
     fs::rename(folder.join("show/history"), &store).unwrap();
     [Kind::Segment, Kind::Checkpoint].into_iter().for_each(|kind| lose(&store, kind, |it| it >= tick));
     copy(&folder.join("show/parts/control-1"), &folder.join("left/control-1"));
 
     let before = contents(&folder.join("left"));
     let said = succeed(folder, "restore --store store --data new --old-parts left");
-    let (_, undone) = said.split_once("are undone:").expect(&said);
-    assert!(undone.contains(ban) && contents(&folder.join("left")) == before, "{said}");
+    let (kept, undone) = said.split_once("are undone:").expect(&said);
+    assert!(
+        kept.contains(ban) && !undone.contains(ban) && contents(&folder.join("left")) == before,
+        "{said}"
+    );
+    assert_eq!(banned_in("new"), banned_in("whole"));
     let [_, error] = refused(folder, "restore --store store --data other --old-parts left/control-1");
     assert!(error.contains("holds no part's folder"), "{error}");
 }
@@ -268,4 +275,14 @@ fn keys_that_are_put_in_place_after_a_restore_bring_back_no_ticket_key_that_was_
     operate(&up.config, "ticket-keys keys/tickets.pub").unwrap();
     join().unwrap();
     up.stop(Signal::INT);
+}
+
+#[test]
+fn after_a_clean_stop_the_store_has_the_last_input_that_was_accepted() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(top.path(), 2);
+    let accepted = crate::generations::run(async { crate::up::act(&up.join_as(7).await.unwrap().0).await });
+    up.stop(Signal::INT);
+    let said = succeed(top.path(), "restore --store show/history --data new");
+    assert!(summary(&said)["whole_through"].as_u64() >= Some(accepted.0), "{said}");
 }

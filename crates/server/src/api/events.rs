@@ -64,7 +64,8 @@ impl FeedRelay {
     }
 
     /// One archive's copy may have what the others' have lost, or have had pruned. So a gap in copies is told only once every
-    /// archive has told of one, and then the shortest. A new reader likewise begins where the longest copy does.
+    /// archive has told of one, and then the shortest. A new reader has missed nothing, and begins where the longest of
+    /// most copies does.
     fn ask(&self, ask: &AskFeed, answers: &Receiver<(Address, FeedOutcome)>) -> Reply {
         let (mut gaps, mut failure) = (BTreeMap::new(), "an archive has not answered".to_owned());
         let mut enough = self.archives.len() / 2 + 1;
@@ -84,7 +85,6 @@ impl FeedRelay {
                 }
                 Ok((from, FeedOutcome::Begins(start))) if ask.after.is_none() => {
                     gaps.insert(from, (start, None));
-                    enough = self.archives.len();
                 }
                 Ok((_, FeedOutcome::Failed(why))) => failure = why,
                 Ok((_, FeedOutcome::Begins(_))) | Err(_) => {}
@@ -144,7 +144,8 @@ mod tests {
     fn a_new_reader_begins_where_the_longest_copy_does() {
         assert_eq!(ask_copies([Some("6"), Some("0"), None], None), (200, "0".into()));
         assert_eq!(ask_copies([Some("6"), Some("3"), Some("9")], None), (200, "3".into()));
-        assert_eq!(ask_copies([Some("6"), Some("3"), None], None).0, 503);
+        assert_eq!(ask_copies([Some("6"), Some("3"), None], None), (200, "3".into()));
+        assert_eq!(ask_copies([Some("6"), None, None], None).0, 503);
     }
 
     #[test]

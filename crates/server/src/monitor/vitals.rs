@@ -308,6 +308,10 @@ impl Vitals {
         self.scenes_awaited.into_iter().min().filter(|&age| age > SCENES_ARE_LATE_AFTER)
     }
 
+    pub fn present_tick(&self) -> Option<Tick> {
+        Some(self.console_cache.cluster_state.as_ref()?.schedule.tick_at(self.now()))
+    }
+
     /// By the latest cluster state's schedule. That need not start the latest, as the venue's clock can be set back.
     fn age_of(&self, tick: Tick, now: Time) -> Option<Duration> {
         Some(now.since(self.console_cache.cluster_state.as_ref()?.schedule.start_of(tick)))

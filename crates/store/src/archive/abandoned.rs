@@ -48,6 +48,7 @@ impl History {
         let view = self.along(&line);
         files.iter().try_for_each(|(name, _)| view.delete_if_there(name))?;
         view.forget_doubles_through(Tick(u64::MAX))?;
+        view.forget_the_double_of_the_cut()?;
         if !self.line()?.has(line.tip()) {
             self.along(&Line::of_only(line.tip())).forget_manifests_before(Tick(u64::MAX))?;
             view.delete_if_there(&super::last_stored::name_for(&line))?;

@@ -154,6 +154,14 @@ impl History {
         Ok(Some(chosen.clone()))
     }
 
+    /// Whether that cluster is the one to add to the line that it reads, and has not parted from it.
+    pub(crate) fn is_continued_by(&self, lineage: &Lineage) -> Result<bool, HistoryError> {
+        let (mut tree, line) = (self.tree()?, self.line()?);
+        let is_admitted = tree.pointer.as_ref().is_none_or(|it| it.admits(lineage));
+        let may_add = Writer { tree: &mut tree, ours: lineage, is_admitted }.may_add_to(&line);
+        Ok(may_add && self.parts_from(lineage)?.is_none())
+    }
+
     /// The last tick that it can share with this cluster, if it ends with another course's files. A segment's receipt names the
     /// last start of the cluster that wrote it. So `ours` must be no older than the files.
     pub(super) fn parts_from(&self, ours: &Lineage) -> Result<Option<Tick>, HistoryError> {

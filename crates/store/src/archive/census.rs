@@ -45,13 +45,21 @@ impl EndNote {
         let sharers = self.places.iter().filter(move |(_, it)| own.is_some() && it.identity.as_ref() == own);
         writer.into_iter().chain(sharers.map(|(archive, _)| archive))
     }
+
+    /// Whether that archive has gone on to keep its copy elsewhere, and has left the one with the `earlier` note behind.
+    fn shows_a_move(&self, earlier: &EndNote, archive: &str) -> bool {
+        let places = self.places.get(archive).zip(earlier.places.get(archive));
+        (self.generation, self.segment) > (earlier.generation, earlier.segment)
+            && places.is_some_and(|(now, then)| (&now.host, &now.folder) != (&then.host, &then.folder))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Census {
     /// How many copies the cluster kept.
     pub kept: usize,
-    /// Those that are not read. A backup stands for the copy that it was made from, and no other.
+    /// Those that are not read. A backup stands for the copy that it was made from, and no other. One that an archive has left
+    /// behind on another machine stands for none.
     pub unread: Vec<Unread>,
     /// Whether several archives all keep theirs in one, or are expected to.
     pub(super) is_in_one_folder: bool,
@@ -121,7 +129,10 @@ impl History {
             let unread = vec![Unread { archive: None, place: None }; kept.saturating_sub(own.len())];
             return Ok(Census { kept, unread, is_in_one_folder: false, is_as_restored: false });
         }
-        let read = own.iter().flatten().flat_map(EndNote::keepers);
+        let has_left =
+            |note: &EndNote, archive: &str| notes.iter().any(|later| later.shows_a_move(note, archive));
+        let read =
+            own.iter().flatten().flat_map(|note| note.keepers().filter(move |&it| !has_left(note, it)));
         let (read, places) =
             (BTreeSet::from_iter(read), BTreeMap::from_iter(notes.iter().flat_map(|it| &it.places)));
         let archives = (0..=u8::MAX).take(kept).map(|id| Address::Archive(ArchiveId(id)).to_string());
@@ -142,5 +153,39 @@ impl History {
     fn last_note(&self) -> Result<Option<EndNote>, HistoryError> {
         let newest_first = Vec::from_iter(self.line()?.branches()).into_iter().rev();
         newest_first.map(|branch| self.end_note(branch)).find_map(Result::transpose).transpose()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+    use quayside_cluster::protocol::lineage::Lineage;
+
+    use super::*;
+    use crate::archive::LastStored;
+
+    /// The copy of one archive, which has last stored this segment, when the three were on these hosts.
+    fn copy(archive: u8, segment: u64, hosts: [&str; 3]) -> History {
+        let (history, folder) =
+            (History::over(Arc::new(InMemory::new())).unwrap(), tempfile::tempdir().unwrap());
+        let name = |id| Address::Archive(ArchiveId(id));
+        let place = |id: u8| CopyPlace::new(hosts[usize::from(id)], Path::new("/nowhere/history"));
+        let told = |id| (name(id), serde_json::json!({ name(id).to_string(): place(id) }).to_string());
+        let mut last_stored = LastStored::of(folder.path(), name(archive), 3).at(Some(place(archive)));
+        last_stored.swap_places(&(0..3).map(told).collect());
+        last_stored.note(&history, &Lineage::default(), Tick(segment));
+        history
+    }
+
+    #[test]
+    fn a_copy_that_its_archive_has_left_on_another_machine_does_not_stand_for_that_archives() {
+        let (then, now) = (["a", "b", "c"], ["a", "d", "c"]);
+        let doubt = |second| {
+            copy(0, 600, now).with_copies(vec![second, copy(2, 60, then)]).unwrap().census(1).unwrap().doubt()
+        };
+        assert_eq!(doubt(copy(1, 540, now)), None);
+        assert!(doubt(copy(1, 120, then)).is_some_and(|it| it.contains("that of archive-1 at d:")));
     }
 }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use quayside_archive::Replayer;
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
-use quayside_cluster::protocol::history::{IdleSpan, Link, SEGMENT_TICKS, STORED_WHILE_PEOPLED};
+use quayside_cluster::protocol::history::{
+    HISTORY_CHECKPOINT_EVERY, IdleSpan, Link, SEGMENT_TICKS, STORED_WHILE_PEOPLED,
+};
 use quayside_world::{Rules, Tick};
 
 use super::holes::HoleFinder;
@@ -47,6 +49,28 @@ impl Stretch {
     /// Whether its opening is a prune's.
     pub fn begins_at_a_cut(&self) -> bool {
         self.opening.as_ref().is_some_and(|it| it.pruned.is_some())
+    }
+
+    /// Whether it is a later generation's, whose opening the store lacks. It then did not begin at `start`, and nothing is known
+    /// of what came before it.
+    pub fn lacks_its_opening(&self) -> bool {
+        self.opening.is_none() && self.header.generation > 1
+    }
+
+    /// The last of these in which an opening is missing, as it is in a copy that is being filled. Any restore may lie hidden there.
+    pub(crate) fn last_in_doubt(stretches: &[Stretch]) -> Option<&Stretch> {
+        let is_in_doubt = |&(nth, stretch): &(usize, &Stretch)| {
+            let next = stretches.get(nth + 1).and_then(|it| it.opening.as_ref());
+            stretch.lacks_its_opening()
+                || next.is_some_and(|it| it.earlier.generation > stretch.header.generation)
+        };
+        stretches.iter().enumerate().rfind(is_in_doubt).map(|it| it.1)
+    }
+
+    /// Whether the store lists one that is no further from this tick than the next checkpoint is.
+    pub(crate) fn has_a_segment_near(&self, tick: Tick) -> bool {
+        let next = self.stored.get(self.stored.partition_point(|&it| it + HISTORY_CHECKPOINT_EVERY < tick));
+        next.is_some_and(|&it| it <= tick + HISTORY_CHECKPOINT_EVERY)
     }
 
     pub fn is_replayable(&self) -> bool {

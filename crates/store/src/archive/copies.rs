@@ -129,8 +129,7 @@ impl History {
     pub fn mend(&self) -> Result<(), HistoryError> {
         let first = unless_lost(self.stretches())?.map_or(Tick::OPENING, |it| it[0].start.0);
         for kind in Kind::ALL {
-            let mut elsewhere =
-                Vec::from_iter(self.doubles.keys().copied().filter(|_| kind == Kind::Segment));
+            let mut elsewhere = Vec::from_iter(self.doubles_of(kind).map(|it| it.0));
             for other in &self.others {
                 elsewhere.extend(other.ticks(kind)?.into_iter().map(|it| it.0));
             }

@@ -2,6 +2,8 @@
 //!
 //! They take turns in a few files, so no archive needs the right to delete. Each is written after its segment, so one that
 //! lies past the end of history shows that segments are lost.
+//!
+//! The checkpoint at which history has been pruned has a double too, as nothing is left from which to compute it again.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +15,7 @@ use super::stored::damaged;
 use super::{Header, History, HistoryError, Kind, Stretch, Unpacked, unless_lost};
 
 pub(super) const FOLDER: &str = "doubles";
+const OF_THE_CUT: &str = "doubles/cut";
 const BETWEEN_CHECKPOINTS: u64 = HISTORY_CHECKPOINT_EVERY / SEGMENT_TICKS;
 /// Enough though a checkpoint is skipped, or damaged too.
 const FILES: u64 = 2 * BETWEEN_CHECKPOINTS + 1;
@@ -106,7 +109,52 @@ impl History {
                 self.doubles.insert(double.tick, double.bytes);
             }
         }
+        let (openings, mut cuts) = (self.ticks(Kind::Opening)?, Vec::new());
+        for copy in self.copies() {
+            cuts.extend(
+                copy.stored_double_of_the_cut()?.filter(|(tick, _)| openings.iter().any(|it| it.0 == *tick)),
+            );
+        }
+        if let Some((tick, bytes)) = cuts.into_iter().max()
+            && unless_lost(self.file(Kind::Checkpoint, tick))?.is_none()
+        {
+            tracing::warn!("{} is lost or damaged, and is read from its double", Kind::Checkpoint.name(tick));
+            self.double_of_the_cut = Some((tick, bytes));
+        }
         Ok(self)
+    }
+
+    /// Those that stand in for files of this kind.
+    pub(super) fn doubles_of(&self, kind: Kind) -> impl Iterator<Item = (Tick, &[u8])> {
+        let segments = self.doubles.iter().filter(move |_| kind == Kind::Segment);
+        let cut = self.double_of_the_cut.iter().filter(move |_| kind == Kind::Checkpoint);
+        segments.chain(cut.map(|(tick, bytes)| (tick, bytes))).map(|(&tick, bytes)| (tick, &bytes[..]))
+    }
+
+    /// For `prune`, once it has made room. The double of an earlier cut goes in any case.
+    pub(crate) fn double_the_cut(&self, cut: Tick) -> Result<(), HistoryError> {
+        if self.stored_double_of_the_cut()?.is_some_and(|it| it.0 >= cut) {
+            return Ok(());
+        }
+        self.forget_the_double_of_the_cut()?;
+        let written = self
+            .file(Kind::Checkpoint, cut)
+            .and_then(|file| self.wait(self.put_with(OF_THE_CUT, &file.bytes, PutMode::Overwrite.into())));
+        if let Err(error) = written {
+            tracing::warn!(%error, "cannot keep a second copy of the checkpoint at which history now begins");
+        }
+        Ok(())
+    }
+
+    pub(super) fn forget_the_double_of_the_cut(&self) -> Result<(), HistoryError> {
+        self.delete_if_there(OF_THE_CUT)
+    }
+
+    fn stored_double_of_the_cut(&self) -> Result<Option<(Tick, Vec<u8>)>, HistoryError> {
+        let check = |bytes: &[u8]| {
+            Ok((Kind::Checkpoint.unpack(bytes)?.full_checkpoint()?.checkpoint.tick, bytes.into()))
+        };
+        unless_lost(self.wait(self.checked(OF_THE_CUT, check)))
     }
 
     /// The segments that have a sound double, and whose each is.
@@ -133,12 +181,12 @@ impl History {
                 self.delete_if_there(&name)?;
             }
         }
-        Ok(())
+        self.forget_calls_through(tick)
     }
 
     /// For an archive, which may have no right to delete.
     fn empty_pruned_doubles(&self) -> Result<(), HistoryError> {
-        let Some(cut) = self.last_cut(&self.ticks(Kind::Opening)?)? else { return Ok(()) };
+        let Some(cut) = self.cut()? else { return Ok(()) };
         for name in self.names_of_doubles()? {
             if self.double(&name)?.is_some_and(|double| double.tick <= cut) {
                 self.wait(self.put_with(&name, &[], PutMode::Overwrite.into()))?;

@@ -24,6 +24,7 @@ use quayside_world::Tick;
 use rustix::io::Errno;
 use tokio::runtime::Runtime;
 
+use super::beginning::Beginning;
 use super::branched::Branched;
 use super::last_stored::EndNote;
 use super::read::{self, Answer, Source};
@@ -55,6 +56,11 @@ pub enum HistoryError {
     Host(#[from] quayside_rules::HostFault),
     #[error("the history has a hole: {0} is missing")]
     Hole(String),
+    /// Nothing is wrong with the store.
+    #[error(
+        "the history up to tick {0} was pruned while it was being read; run this again, or on a copy of the store"
+    )]
+    PrunedMeanwhile(Tick),
     #[error("the history has forked: {0}")]
     Fork(String),
     #[error(
@@ -84,6 +90,7 @@ impl HistoryError {
                 | HistoryError::Withheld(..)
                 | HistoryError::Host(_)
                 | HistoryError::Unnamed
+                | HistoryError::PrunedMeanwhile(_)
                 | HistoryError::Newer(..)
         )
     }
@@ -112,6 +119,10 @@ pub struct History {
     pub(super) witnesses: Vec<EndNote>,
     /// These stand in for segments. See [`History::with_doubles`].
     pub(super) doubles: BTreeMap<Tick, Vec<u8>>,
+    /// And this for the checkpoint at which history has been pruned.
+    pub(super) double_of_the_cut: Option<(Tick, Vec<u8>)>,
+    /// See [`History::minding_prunes`].
+    pub(super) beginning: Option<Beginning>,
 }
 
 impl History {
@@ -160,7 +171,8 @@ impl History {
         // The archive tries again by itself, and another may take over meanwhile.
         let retry =
             RetryConfig { max_retries: 2, retry_timeout: Duration::from_secs(10), ..Default::default() };
-        let s3 = s3.with_bucket_name(bucket).with_retry(retry);
+        // Not every server can delete in bulk.
+        let s3 = s3.with_bucket_name(bucket).with_retry(retry).with_disable_bulk_delete(true);
         // These come from other servers, whose answers are not S3's.
         let credentials = s3.clone().build()?.credentials().clone();
         let s3 = s3.with_credentials(credentials).with_http_connector(Guarded(way)).build()?;
@@ -195,8 +207,19 @@ impl History {
 
     fn of_line(branched: Branched, runtime: Arc<Runtime>) -> History {
         let (folder, passes_over_withheld_files, others, witnesses, doubles) = Default::default();
-        let store = Arc::new(branched.clone());
-        History { store, branched, runtime, folder, passes_over_withheld_files, others, witnesses, doubles }
+        let (store, (double_of_the_cut, beginning)) = (Arc::new(branched.clone()), Default::default());
+        History {
+            store,
+            branched,
+            runtime,
+            folder,
+            passes_over_withheld_files,
+            others,
+            witnesses,
+            doubles,
+            double_of_the_cut,
+            beginning,
+        }
     }
 
     /// The branches that it reads and writes. They are the live ones, unless it has been told to follow others.
@@ -219,9 +242,9 @@ impl History {
         self.folder.is_some()
     }
 
-    /// That of a folder's disk, if it tells.
-    pub(super) fn space(&self) -> Option<Space> {
-        Space::at(self.folder.as_deref()?)
+    /// That of a folder's disk, if it tells, and how much of it any file takes.
+    pub(super) fn space(&self) -> Option<(Space, u64)> {
+        Space::with_least_file(self.folder.as_deref()?)
     }
 
     /// From now on a segment or checkpoint that a bucket lists, but will not give while it gives others, counts as damaged. It may be sound
@@ -313,8 +336,8 @@ impl History {
 
     /// The tick and the size in bytes of each file that any copy has, in order.
     pub fn ticks(&self, kind: Kind) -> Result<Vec<(Tick, u64)>, HistoryError> {
-        let doubled = self.doubles.iter().filter(|_| kind == Kind::Segment);
-        let mut all = BTreeMap::from_iter(doubled.map(|(&tick, bytes)| (tick, bytes.len() as u64)));
+        let mut all =
+            BTreeMap::from_iter(self.doubles_of(kind).map(|(tick, bytes)| (tick, bytes.len() as u64)));
         for copy in self.copies() {
             let numbered = copy.wait(copy.list(kind.folder(), ".bin"))?;
             all.extend(numbered.into_iter().map(|(tick, file)| (Tick(tick), file.size)));
@@ -351,10 +374,11 @@ impl History {
         check: impl Fn(&[u8]) -> Result<T, Damaged>,
     ) -> Result<T, HistoryError> {
         let name = kind.name(tick);
-        let double = self.doubles.get(&tick).filter(|_| kind == Kind::Segment).into_iter();
+        let double = self.doubles_of(kind).filter(|it| it.0 == tick).map(|it| it.1);
         let double =
             double.map(|it| check(it).map_err(|damage| HistoryError::unreadable(name.clone(), damage)));
         read::from_any(double.chain(self.copies().map(|copy| copy.wait(copy.checked(&name, &check)))))
+            .map_err(|error| self.unless_pruned_meanwhile(kind, tick, error))
     }
 
     /// Reads any file of this one store. If it fails with a hole or with damage, another try would not help.

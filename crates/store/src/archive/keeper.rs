@@ -1,6 +1,6 @@
 //! All that an archive writes to its store, one job at a time.
 
-use quayside_archive::{Shipping, Tend, Tended, Upload};
+use quayside_archive::{LatestCalls, Shipping, Tend, Tended, Upload};
 use quayside_cluster::protocol::catalogue::FileKind;
 use quayside_cluster::protocol::history::Head;
 use quayside_cluster::protocol::lineage::Lineage;
@@ -9,7 +9,7 @@ use quayside_world::Tick;
 
 use super::doubles::Doubler;
 use super::own_copy::OwnCopy;
-use super::pruner::Pruner;
+use super::pruner::{Nudge, Pruner};
 use super::uptimes::UptimeNotes;
 use super::{History, HistoryError, Outbox, Reach, Uploader, Uptime};
 
@@ -28,12 +28,15 @@ pub(super) struct StoreKeeper {
     listed: Option<Line>,
     doubler: Doubler,
     pruner: Option<Pruner>,
+    /// It is a copy, to which the others may yet give one.
+    awaits_an_opening: bool,
 }
 
 impl StoreKeeper {
     pub fn new(uploader: Uploader, outbox: Outbox, reach: Reach) -> StoreKeeper {
         let (uptime_notes, own_copy) = Default::default();
         StoreKeeper {
+            awaits_an_opening: uploader.keeps_a_copy(),
             uploader,
             outbox,
             reach,
@@ -66,6 +69,13 @@ impl StoreKeeper {
             self.own_copy.forget_listing();
             Tended { trouble: Some(error.to_string()), ..Tended::default() }
         })
+    }
+
+    /// History is whole without them, so a failure holds nothing up.
+    pub fn store_calls(&mut self, calls: &LatestCalls) {
+        let stored = self.open(false).and_then(|it| self.uploader.store_calls(&it, calls).map(|()| it));
+        self.reached =
+            stored.inspect_err(|error| tracing::debug!(%error, "cannot store the latest calls")).ok();
     }
 
     /// Empties the outbox, as an upload would first.
@@ -116,8 +126,10 @@ impl StoreKeeper {
         self.uploader.check_has_own_name(&tend.lineage)?;
         let whole = self.open(true)?;
         self.uploader.deliver(&self.outbox, &whole, &tend.lineage)?;
-        let (history, claim, has_head) = self.uploader.open_copy(&whole, &tend.lineage, tend.head)?;
+        let (history, claim, has_head) =
+            self.uploader.open_copy(&whole, &tend.lineage, tend.head, tend.freshness)?;
         self.follow_the_uploader();
+        self.awaits_an_opening = !tend.has_all_openings;
         self.nudge_pruner(&tend.lineage, tend.head);
         let ended = self.own_copy.end();
         let tended = self.own_copy.tend(&history, &claim, has_head, tend)?;
@@ -140,7 +152,7 @@ impl StoreKeeper {
 
     fn nudge_pruner(&self, ours: &Lineage, head: Head) {
         if let Some(pruner) = self.pruner.as_ref().filter(|_| self.uploader.is_live()) {
-            pruner.nudge(ours, head);
+            pruner.nudge(Nudge { ours: *ours, head, awaits_an_opening: self.awaits_an_opening });
         }
     }
 

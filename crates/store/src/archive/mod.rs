@@ -2,6 +2,7 @@
 
 mod abandoned;
 pub(crate) mod abridged;
+mod beginning;
 mod branched;
 pub(crate) mod branches;
 pub mod broadcast;
@@ -20,6 +21,7 @@ mod history;
 mod holes;
 mod keeper;
 mod last_stored;
+mod latest_calls;
 mod links;
 mod mark;
 mod outbox;
@@ -30,6 +32,7 @@ mod places;
 mod pruner;
 mod read;
 mod reserve;
+mod retention;
 mod room;
 mod s3_guard;
 mod s3_setup;
@@ -45,14 +48,14 @@ mod whereabouts;
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::Context;
 use quayside_archive::{
-    Archive, Done, Job, OutboxDone, OutboxJob, Shipping, StoreSearch, Tend, Tended, Upload,
+    Archive, Done, Job, LatestCalls, OutboxDone, OutboxJob, Shipping, StoreSearch, Tend, Tended, Upload,
 };
 use quayside_cluster::Worker;
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
@@ -64,6 +67,7 @@ use quayside_host::priority::Priority;
 use quayside_world::{RULES_VERSION, Tick};
 
 use crate::generation::Derivation;
+pub(crate) use abandoned::Sideline;
 pub use census::Census;
 pub use chain::Stretch;
 pub(crate) use chain::replay;
@@ -99,6 +103,8 @@ enum StoreWrite {
     Ship(Arc<Upload>),
     Tend(Box<Tend>),
     Deliver(Box<Lineage>),
+    /// Those that are waiting by then.
+    Calls,
 }
 
 /// Does an [`Archive`]'s jobs. Those that need the store have threads of their own, so no checkpoint waits for it.
@@ -112,6 +118,8 @@ pub struct ArchiveWorker {
     outbox: OutboxExchange,
     deliveries: Receiver<bool>,
     is_delivering: bool,
+    /// Later ones take their place.
+    waiting_calls: Arc<Mutex<Option<Box<LatestCalls>>>>,
     reach: Reach,
     rebuilding: Option<JoinHandle<Option<Done>>>,
     seeking: Option<JoinHandle<Option<bool>>>,
@@ -152,7 +160,9 @@ impl ArchiveWorker {
         reach: Reach,
     ) -> io::Result<ArchiveWorker> {
         let checkpoints = Checkpoints::open(Files::real(), folder)?;
-        let (writes, begun) = mpsc::sync_channel(3);
+        let (writes, begun) = mpsc::sync_channel(4);
+        let waiting_calls = Arc::<Mutex<Option<Box<LatestCalls>>>>::default();
+        let calls_to_store = waiting_calls.clone();
         let (delivered, deliveries) = mpsc::sync_channel(1);
         let ((shipped, shippings), (tended, tendings)) = (mpsc::sync_channel(1), mpsc::sync_channel(1));
         let receipt_on_disk = checkpoints.last_receipt()?;
@@ -164,6 +174,10 @@ impl ArchiveWorker {
                 match write {
                     StoreWrite::Ship(upload) => _ = shipped.send(keeper.ship(&upload)),
                     StoreWrite::Tend(tend) => _ = tended.send(keeper.tend(&tend)),
+                    StoreWrite::Calls => {
+                        let calls = calls_to_store.lock().expect("no holder panics").take();
+                        calls.iter().for_each(|calls| keeper.store_calls(calls))
+                    }
                     StoreWrite::Deliver(ours) => {
                         let outcome = keeper.deliver(&ours);
                         let outcome =
@@ -183,6 +197,7 @@ impl ArchiveWorker {
             outbox: OutboxExchange::in_folder(folder),
             deliveries,
             is_delivering: false,
+            waiting_calls,
             reach,
             rebuilding: None,
             seeking: None,
@@ -358,6 +373,12 @@ impl Worker<Archive> for ArchiveWorker {
             Job::Ship(upload) => {
                 self.writes.try_send(StoreWrite::Ship(upload)).expect("one upload is shipped at a time");
                 Done::Shipping(Shipping::UnderWay)
+            }
+            Job::StoreCalls(calls) => {
+                if self.waiting_calls.lock().expect("no holder panics").replace(calls).is_none() {
+                    self.writes.try_send(StoreWrite::Calls).expect("it is sent only when none are waiting");
+                }
+                Done::CallsPassedOn
             }
             Job::Tend(tend) => {
                 self.writes.try_send(StoreWrite::Tend(tend)).expect("one job tends the copy at a time");

@@ -109,7 +109,7 @@ impl OwnCopy {
         Ok(Tended {
             catalogue: self.catalogue.clone(),
             trouble: self.trouble.clone(),
-            is_short: history.space().is_some_and(super::room::is_short),
+            is_short: history.space().is_some_and(|it| super::room::is_short(it.0)),
             prunes_for_room: false,
             hole,
             fork: None,

@@ -85,17 +85,17 @@ impl<'a> Places<'a> {
         let Some(after) = parting.filter(|_| writer.may_add_to(first)) else {
             return writer.go_on(self, start, head, &[]);
         };
-        if self.may_be_behind
-            && self.history.along(first).last_receipt()?.is_some_and(|it| it.starts > writer.ours.starts)
-        {
-            return Err(HistoryError::Fork("it has a start that this archive has yet to hear of".into()));
-        }
         for line in writer.tree.lines().into_iter().filter(|it| it != first && writer.may_add_to(it)) {
             if self.holds(&line, head)? != Holding::Another
                 && self.history.along(&line).parts_from(writer.ours)?.is_none()
             {
                 return Ok(line);
             }
+        }
+        if self.may_be_behind
+            && self.history.along(first).last_receipt()?.is_some_and(|it| it.starts > writer.ours.starts)
+        {
+            return Err(HistoryError::Fork("it has a start that this archive has yet to hear of".into()));
         }
         self.branch_apart(writer, first, after)
     }

@@ -26,6 +26,8 @@ pub(super) enum Doubt {
         "the answer was 404, but not that the file is missing; look at whatever stands in front of the store"
     )]
     NotFound,
+    #[error("the store has cut a listing short, and has not said how to ask for the rest")]
+    CutShort,
     /// As a server does that checks what it reads.
     #[error("the store does not give this file: {0}")]
     Withheld(String),
@@ -67,7 +69,7 @@ impl HttpService for Guard {
         let query = request.uri().query().unwrap_or_default();
         let lists = query.split('&').any(|pair| pair.starts_with("list-type="));
         let reads = request.method() == Method::GET && query.is_empty();
-        let deletes = request.method() == Method::POST && query.starts_with("delete");
+        let deletes = request.method() == Method::DELETE;
 
         let (head, body) = self.send(&request).await?.into_parts();
         let doubted = |doubt| Err(HttpError::new(HttpErrorKind::Interrupted, doubt));
@@ -87,13 +89,25 @@ impl HttpService for Guard {
                 if status.is_success()
                     && ((reads && !head.headers.contains_key(ETAG))
                         || (lists && !says("ListBucketResult"))
-                        || (deletes && !says("DeleteResult"))) =>
+                        || (deletes && !body.is_empty())) =>
             {
                 doubted(Doubt::NotS3)
+            }
+            status if status.is_success() && lists && is_cut_short(&String::from_utf8_lossy(&body)) => {
+                doubted(Doubt::CutShort)
             }
             _ => Ok(HttpResponse::from_parts(head, body.into())),
         }
     }
+}
+
+/// `object_store` takes any page without a token for the last.
+fn is_cut_short(listing: &str) -> bool {
+    let text_of =
+        |tag: &str| listing.split_once(tag).and_then(|it| it.1.split('<').next()).unwrap_or("").trim();
+    let is_truncated = text_of("IsTruncated>");
+    (is_truncated.eq_ignore_ascii_case("true") || is_truncated == "1")
+        && text_of("NextContinuationToken>").is_empty()
 }
 
 impl Guard {

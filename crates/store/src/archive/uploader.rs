@@ -4,16 +4,17 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
 
 use futures_util::future::join;
-use quayside_archive::Upload;
+use quayside_archive::{Freshness, LatestCalls, Upload};
 use quayside_cluster::Address;
 use quayside_cluster::protocol::catalogue::FileId;
 use quayside_cluster::protocol::history::{Head, SEGMENT_TICKS};
 use quayside_cluster::protocol::lineage::{ClusterId, Lineage};
 use quayside_history::{Line, Point, Standing, Start, Store, Tree, Writer};
 use quayside_host::Config;
-use quayside_host::config::Sharing;
+use quayside_host::config::{Retention, Sharing};
 use quayside_host::home::Home;
 use quayside_host::membership::Stamp;
+use quayside_wire::Time;
 use quayside_world::Tick;
 
 use super::abridged::abridge;
@@ -42,12 +43,15 @@ pub struct Uploader {
     store_has_stayed: bool,
     /// Until they have been noted.
     whereabouts: Option<Whereabouts>,
+    /// What the cluster's file says, until a shared store has been offered that, and whether this cluster began its history.
+    retention: Option<(Retention, bool)>,
     links: Option<StoredLinks>,
     last_stored: Option<LastStored>,
     /// As the archive's folder had it at the start.
     stamped: Option<Lineage>,
-    /// How many starts it knew of when it last looked at its own copy.
-    looked_after: Option<u64>,
+    /// When it first found a start in its own copy that it has yet to hear of. If that is its own cluster's, any later cluster
+    /// state has it.
+    doubts_since: Option<Time>,
     /// Where it has last written.
     line: Option<Line>,
     /// The claim and the number of branches with which it last chose a line for its own copy.
@@ -94,10 +98,11 @@ impl Uploader {
             is_copied_with_its_store: sharing != Sharing::Shared,
             store_has_stayed: false,
             whereabouts: None,
+            retention: None,
             links: None,
             last_stored: None,
             stamped: None,
-            looked_after: None,
+            doubts_since: None,
             line: None,
             chosen_at: None,
             standing: (false, false),
@@ -137,6 +142,7 @@ impl Uploader {
             is_copied_with_its_store,
             store_has_stayed,
             whereabouts,
+            retention: (self.sharing == Sharing::Shared).then_some((config.history, false)),
             links,
             last_stored,
             stamped: Stamp::lineage_in(folder),
@@ -195,6 +201,17 @@ impl Uploader {
             pass_on(history, claim.as_ref(), ours)?;
         }
         outbox.discard()
+    }
+
+    /// They open no branch, and claim no store. A cluster that has neither yet stores them only with their segment.
+    pub(super) fn store_calls(&self, history: &History, calls: &LatestCalls) -> Result<(), HistoryError> {
+        self.check_has_own_name(&calls.lineage)?;
+        let (claim, mut tree, is_admitted) = self.look_at(history, &calls.lineage)?;
+        let (live, writer) = (tree.live(), Writer { tree: &mut tree, ours: &calls.lineage, is_admitted });
+        let mut lines = self.own_line().into_iter().chain(claim.and(Some(&live)));
+        lines
+            .find(|it| writer.may_add_to(it))
+            .map_or(Ok(()), |it| history.along(it).put_calls(calls, &self.build))
     }
 
     /// The last claim, the branches, and whether this cluster may add to the live line. It fails if the store is another world's.
@@ -278,6 +295,7 @@ impl Uploader {
         history: &History,
         ours: &Lineage,
         head: Head,
+        Freshness { now, as_of }: Freshness,
     ) -> Result<(History, Claim, bool), HistoryError> {
         // A control replica that is behind must not make the copy's newest files look like another course's.
         let ours =
@@ -287,11 +305,16 @@ impl Uploader {
         let look = |writer: &Writer| Some((claim.clone(), writer.tree.branches.len(), ours.cluster));
         // A rotten file is fetched again.
         let mut places = Places { passes_over_rot: true, ..Places::in_store(history) };
-        places.may_be_behind = self.looked_after.replace(ours.starts) != Some(ours.starts);
+        places.may_be_behind = self.doubts_since.is_none_or(|since| as_of <= since);
         let line = match self.own_line().filter(|_| self.chosen_at == look(&writer)) {
             Some(line) => line.clone(),
-            None => places.home(&mut writer, head.into(), self.line.as_ref())?,
+            None => places.home(&mut writer, head.into(), self.line.as_ref()).inspect_err(|error| {
+                if matches!(error, HistoryError::Fork(_)) {
+                    self.doubts_since.get_or_insert(now);
+                }
+            })?,
         };
+        self.doubts_since = None;
         self.chosen_at = look(&writer);
         let is_live = is_admitted && line == live;
         let view = self.settle_on(history, &writer, line);
@@ -397,6 +420,10 @@ impl Uploader {
         self.note_end(&view, ours, shipment.segments().last().filter(|_| self.standing.0));
         if self.is_live() {
             self.note_whereabouts(ours);
+            self.retention.take_if(|(own, has_begun)| {
+                *has_begun |= head.tick == Tick::OPENING;
+                history.offer_retention(*own, *has_begun).is_ok()
+            });
         }
 
         let head = shipment.end.1;

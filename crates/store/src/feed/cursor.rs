@@ -61,6 +61,11 @@ impl Restore {
         tag_of(words.map(u64::to_le_bytes).as_flattened(), BITS[3])
     }
 
+    /// One that has a name is known by that, even to a store that lacks the restores before it.
+    pub fn is(self, other: Restore) -> bool {
+        self == Restore { earlier: if self.name == 0 { other.earlier } else { self.earlier }, ..other }
+    }
+
     fn pack(self, course: u32) -> String {
         let fields =
             [self.from.0, self.to.0 / SEGMENT_TICKS, self.name.into(), self.earlier.into(), course.into()];

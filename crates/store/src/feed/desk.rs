@@ -113,7 +113,13 @@ pub(super) fn answer(feed: &mut Feed, history: &History, is_a_copy: bool, ask: &
             _ => {}
         }
     }
-    match feed.page(history, Some(ask.stored), (after, most), Some(until)) {
+    let page = feed.page(history, Some(ask.stored), (after, most), Some(until));
+    // Without the opening it could give neither a true cursor nor the reason for a gap.
+    if is_a_copy && feed.lister.known().is_some_and(|it| it.live().lacks_its_opening()) {
+        feed.followers.clear();
+        return FeedOutcome::Failed("an archive's copy of the history is still being filled".into());
+    }
+    match page {
         Ok(page) => FeedOutcome::Page(serde_json::to_vec(&page).expect("it is plain data").into()),
         Err(FeedError::Gap { why, next }) => FeedOutcome::Gap { why, next: next.to_string(), is_a_copy },
         Err(FeedError::Listing) => nothing_yet(ask),

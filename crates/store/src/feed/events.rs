@@ -17,6 +17,8 @@ use super::Cursor;
 use crate::archive::{Entry, History, HistoryError, Kind, Stretch, threads_for_stepping, unless_lost};
 use crate::feed::record::Record;
 
+const RENAMED: &str = "the cluster has taken a new name, as its folders were carried, copied or moved.";
+
 /// In a history without registers no later checkpoint knows what a damaged file held, so the feed must go on without it.
 const READS_UNTIL_LOST: usize = 16;
 
@@ -51,7 +53,7 @@ pub enum Fact {
     },
     Generation {
         generation: u32,
-        /// The name of the cluster that it was opened for. Earlier releases did not record that.
+        /// The name of the cluster that it was opened for, or the one that it has just taken. Earlier releases did not record that.
         cluster: Option<String>,
         account: String,
     },
@@ -127,6 +129,10 @@ impl Chronicler {
             if self.schedule.is_some() && self.players.len() == self.world().bodies().len() {
                 break;
             }
+            // Where an opening is missing, a stretch seems to have the millions of ticks that a restore has skipped.
+            if tick > stretch.start.0 && !stretch.has_a_segment_near(tick) {
+                continue;
+            }
             if tick.0.is_multiple_of(HISTORY_CHECKPOINT_EVERY) && tick <= from && tick < self.world().tick() {
                 self.learn(damage.pass_over(|| register_at(history, tick))?.flatten());
             }
@@ -181,6 +187,10 @@ impl Chronicler {
         self.numbering = self.numbering.or(tick_events.numbering);
         self.meet_joiners(tick_events);
         let mut facts = Facts::new();
+        facts.extend(tick_events.renamed.map(|name| {
+            let (generation, cluster) = (self.began.generation, Some(name.to_string()));
+            (Fact::Generation { generation, cluster, account: RENAMED.into() }, None)
+        }));
         for join in &tick_events.joins {
             let name = self.players.get(&join.body).map(|(_, it)| it.name.clone()).unwrap_or_default();
             facts.push((Fact::Joined { name, role: join.role }, self.who(join.body)));

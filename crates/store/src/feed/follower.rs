@@ -291,7 +291,23 @@ fn stretch_of(stretches: &[Stretch], running: Option<Tick>, after: Cursor) -> Re
     let all = spans(stretches);
     let (kept, end) = (all[all.len() - stretches.len()][0], all[all.len() - 1][1]);
     // What is undone is told first, as the reader must act on that too.
-    check_is_of_this_course(&all, kept, running.is_some(), after)?;
+    // A cut that was made without an opening has its generation begin with the world.
+    let cut_blindly = all.iter().rfind(|[first, _]| first.generation > 1 && first.tick == Tick::OPENING);
+    let doubted = Stretch::last_in_doubt(stretches).map(|it| (it.header.generation, it.last));
+    let doubted = doubted.or(cut_blindly.map(|[_, last]| (last.generation, last.tick)));
+    check_is_of_this_course(
+        &all,
+        (kept, doubted.map_or(all[0][0].tick, |it| it.1)),
+        running.is_some(),
+        after,
+    )?;
+    if let Some((generation, last)) = doubted
+        && after.world == end.world
+        && after.generation != generation
+        && after.tick <= last
+    {
+        return Err(HistoryError::Hole(format!("the opening of a generation before tick {last}")).into());
+    }
     // An upgrade goes on from the end of its generation, and this one has not ended there.
     if after.world == end.world && after.generation > end.generation && running > Some(after.tick) {
         let (why, next) = of_a_copy(kept);
@@ -305,10 +321,10 @@ fn stretch_of(stretches: &[Stretch], running: Option<Tick>, after: Cursor) -> Re
 
 /// Fails if the cursor follows a restore that this history has not been through. Its generation and tick say nothing then:
 /// the reader has only what came before that restore in common with this history, and perhaps not all of that.
-/// `kept` is where history now begins. It `is_whole` if it has every opening that its cluster has been through.
+/// `kept` is where history now begins, and every restore since `known_after` shows in it. It `is_whole` if it has every opening that its cluster has been through.
 fn check_is_of_this_course(
     spans: &[[Cursor; 2]],
-    kept: Cursor,
+    (kept, known_after): (Cursor, Tick),
     is_whole: bool,
     after: Cursor,
 ) -> Result<(), FeedError> {
@@ -317,10 +333,11 @@ fn check_is_of_this_course(
     // It may lie before all that is known here, or its opening may be on its way to this store.
     let would_show = |it: &Restore| {
         after.world == start.world
-            && it.to > start.tick
+            && it.to > known_after
             && (is_whole || after.generation <= end.generation || has_left(it))
     };
-    let is_ours = spans.iter().any(|[first, _]| first.restore == after.restore);
+    let is_ours =
+        spans.iter().any(|[first, _]| first.restore.zip(after.restore).is_some_and(|it| it.0.is(it.1)));
     let Some(Restore { from, earlier, .. }) = after.restore.filter(|it| would_show(it) && !is_ours) else {
         return Ok(());
     };
@@ -380,6 +397,9 @@ pub(super) fn gap(
         for &tick in checkpoints.iter().filter(|&&tick| tick > after.tick) {
             if let Some(nth) = stretches.iter().rposition(|it| (it.start.0..=it.last).contains(&tick))
                 && let stretch = &stretches[nth]
+                // Where an opening is missing, it may be a later generation's.
+                && unless_lost(history.read(Kind::Checkpoint, tick, |file| Ok(file.header.generation)))?
+                    .is_none_or(|it| it == stretch.header.generation)
                 && unless_lost(Chronicler::at(history, &stretches[..=nth], tick))?.is_some()
                 && unless_lost(history.follow(stretch, tick).next().transpose())?.is_some()
             {

@@ -51,7 +51,7 @@ impl Listing {
             && (!misses_the_beginning || Instant::now() < self.recent_until)
     }
 
-    fn live(&self) -> &Stretch {
+    pub fn live(&self) -> &Stretch {
         self.stretches.last().expect("a history has a stretch")
     }
 

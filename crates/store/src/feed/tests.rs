@@ -709,3 +709,25 @@ fn a_reader_of_an_abandoned_restore_or_upgrade_is_put_right_by_the_original_that
         assert!(matches!(told, Some(FeedError::Ahead)), "its opening may be on its way: {told:?}");
     }
 }
+
+#[test]
+fn a_copy_that_lacks_any_of_its_openings_tells_no_reader_to_undo_events_or_to_go_where_history_never_was() {
+    let (_folder, whole, _) = show_through(Tick(300), None);
+    let openings = [600, 78_000_000, 78_000_300, 156_000_000, 156_000_300].map(Tick);
+    openings.iter().for_each(|&tick| open_generation(&whole, tick, &tick.to_string()));
+    let cursors = Vec::from_iter(read(&whole, None, 1000).0.iter().map(cursor));
+    for has in 0..1 << openings.len() {
+        let copy = History::over(Arc::new(object_store::memory::InMemory::new())).unwrap();
+        let is_there =
+            |tick| openings.iter().position(|&it| it == tick).is_some_and(|nth| has >> nth & 1 == 1);
+        whole.copy_to(&copy, |kind, tick| kind != Kind::Opening || is_there(tick)).unwrap();
+        for &after in cursors.iter().take(1).chain(cursors.iter().filter(|it| it.generation > 1)) {
+            if let Err(FeedError::Gap { why, next }) =
+                Feed::default().page(&copy, None, (Some(after), 9), None)
+            {
+                assert!(next > after && !why.contains("undone"), "with {has:05b}, {after} is told: {why}");
+                assert!(read(&whole, Some(next), 9).1.is_none(), "with {has:05b}, {after} is sent to {next}");
+            }
+        }
+    }
+}

@@ -252,6 +252,48 @@ impl Archived {
         self.salvaged.extend(self.register.residents.salvage(tick_events));
     }
 
+    /// Takes those of these calls that restrict anybody, or that take back such a one. They are known from outside the chain of
+    /// segments, so later ones may be unknown, and nothing else may be opened up on their word.
+    pub fn keep_restrictions(&mut self, mut calls: Vec<CallRecord>) {
+        calls.retain(|call| {
+            call.tick > self.last && call.refused.is_none() && !self.later_calls.contains(call)
+        });
+        calls.sort_by_key(|call| call.tick);
+        let were_closed = self.residents().doors_closed;
+        for in_one_tick in calls.chunk_by(|one, other| one.tick == other.tick) {
+            let Residents { banned, stewards, .. } = self.residents();
+            let is_banned_here = |player| {
+                in_one_tick
+                    .iter()
+                    .any(|it| matches!(it.action, Action::Ban { player: theirs, .. } if theirs == player))
+            };
+            let is_kept = |call: &CallRecord| match call.action {
+                _ if self
+                    .salvaged
+                    .iter()
+                    .any(|it| it.tick > call.tick && call.action.would_undo(&it.action)) =>
+                {
+                    false
+                }
+                Action::Unban { player } => {
+                    banned.get(&player).map_or(is_banned_here(player), |it| it.tick > self.last)
+                }
+                // That ends the old token.
+                Action::Appoint { ref name, .. } => stewards.contains_key(name),
+                Action::Doors { closed } => closed || !were_closed,
+                Action::Remove { .. } | Action::Ban { .. } | Action::Dismiss { .. } => true,
+                Action::TicketKeys(_) | Action::KeyInFile(_) => true,
+                _ => call.action.goes_off_air(),
+            };
+            let mut kept = TickEvents { tick: in_one_tick[0].tick, ..TickEvents::default() };
+            for call in in_one_tick.iter().filter(|call| is_kept(call)) {
+                kept.calls.extend((!kept.calls.contains(call)).then(|| call.clone()));
+            }
+            self.salvaged.extend(self.register.residents.salvage(&kept));
+        }
+        self.salvaged.sort_by_key(|call| call.tick);
+    }
+
     /// The calls after `after` that took effect and are not `kept`, by the store and by those that are known from `elsewhere`.
     pub fn undone(&self, after: Tick, kept: &[CallRecord], elsewhere: Vec<CallRecord>) -> Vec<CallRecord> {
         let mut undone = Vec::new();

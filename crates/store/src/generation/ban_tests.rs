@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use quayside_cluster::protocol::calls::{Action, CallId, CallRecord};
+use quayside_archive::LatestCalls;
+use quayside_cluster::protocol::address::ArchiveId;
+use quayside_cluster::protocol::calls::{Action, CallId, CallRecord, TokenHash};
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
-use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, Head, SEGMENT_TICKS};
+use quayside_cluster::protocol::history::{HISTORY_CHECKPOINT_EVERY, Head, Link, SEGMENT_TICKS};
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_log::Residents;
 use quayside_log::stored::REGISTER;
@@ -19,15 +21,21 @@ use crate::archive::{Entry, Header, History, Hole, Kind, Segment, StoredFile};
 
 const SCHEDULE: Schedule = Schedule { tick: Tick(1), starts: Time(1) };
 
+fn ban(player: u64) -> Action {
+    Action::Ban { player: PlayerId(player), reason: String::new(), message: String::new() }
+}
+
 fn calls_of(tick: Tick) -> Vec<CallRecord> {
-    let ban =
-        |player| Action::Ban { player: PlayerId(player), reason: String::new(), message: String::new() };
     let actions = match tick.0 {
         1 => Vec::from_iter((0..300).map(ban)),
         8_900 => vec![ban(1000)],
         18_100 => vec![ban(2000), Action::Unban { player: PlayerId(0) }],
         _ => Vec::new(),
     };
+    records(tick, actions)
+}
+
+fn records(tick: Tick, actions: Vec<Action>) -> Vec<CallRecord> {
     let record = |(nth, action)| {
         let (by, body, name, cue, refused, login) = Default::default();
         CallRecord { id: CallId(tick.0 << 16 | nth), tick, by, action, body, name, cue, refused, login }
@@ -124,4 +132,44 @@ fn a_young_generation_is_found_though_no_checkpoint_of_the_generation_before_has
     let (segment, _) = StoredFile::segment(&header, Head::default(), &Segment { entries });
     history.put(&[segment, checkpoint(&header, last, &residents)]).unwrap();
     assert_eq!(restored(&history, last.0), (residents.banned.into_keys().collect(), Vec::new()));
+}
+
+/// As an archive stores them, one in each tick after the end of [`show`].
+fn store_at_once(history: &History, by: u8, link: Link, actions: Vec<Action>) {
+    let events_of = |(tick, action)| {
+        TickEvents { tick, calls: records(tick, vec![action]), ..TickEvents::default() }.into()
+    };
+    let ticks = (18_901..).map(Tick).zip(actions).map(events_of).collect();
+    let (by, after) = (ArchiveId(by), Head::at(Tick(18_900), link));
+    history.put_calls(&LatestCalls { by, lineage: Default::default(), after, ticks }, "test").unwrap();
+}
+
+#[test]
+fn a_restore_keeps_the_restrictions_that_no_segment_has_and_opens_nothing_up_on_their_word() {
+    let (_folder, history, mut expected) = show();
+    let link = history.read(Kind::Segment, Tick(18_900), |file| Ok(file.link())).unwrap();
+    let unban = |player| Action::Unban { player: PlayerId(player) };
+    let appoint = Action::Appoint { name: "new".into(), token: TokenHash([1; 32]) };
+    let actions = vec![ban(3000), ban(3001), unban(3001), unban(1), appoint, Action::Doors { closed: true }];
+    store_at_once(&history, 0, link, actions[..2].to_vec());
+    store_at_once(&history, 1, link, actions);
+    // That of a copy which has gone its own way.
+    store_at_once(&history, 2, Link([7; 16]), vec![ban(4000)]);
+
+    let mut archived = Archived::open(&history).unwrap();
+    archived.read(&history).unwrap();
+    let calls = history.latest_calls(&archived.stretch.header).unwrap();
+    archived.keep_restrictions(calls.clone());
+    let (residents, kept) = (archived.residents(), archived.findings(&history).unwrap().0.salvaged);
+    expected.banned.insert(PlayerId(3000), kept[0].clone());
+    assert_eq!(residents.banned, expected.banned);
+    assert!(residents.doors_closed && residents.stewards.is_empty());
+    let ticks = |calls: &[CallRecord]| Vec::from_iter(calls.iter().map(|it| it.tick.0 - 18_900));
+    assert_eq!(ticks(&kept), [1, 2, 3, 6]);
+    assert_eq!(ticks(&archived.undone(Tick(18_900), &kept, calls)), [4, 5]);
+
+    history.forget_doubles_through(Tick(18_902)).unwrap();
+    assert_eq!(history.latest_calls(&archived.stretch.header).unwrap().len(), 6);
+    history.forget_doubles_through(Tick(18_906)).unwrap();
+    assert_eq!(history.latest_calls(&archived.stretch.header).unwrap(), []);
 }

@@ -26,7 +26,7 @@ pub struct Findings {
     pub(super) dropped_keys: Vec<TicketKey>,
     /// Those new keys, one for each restore that made some.
     pub(super) made_keys: Vec<TicketKey>,
-    /// From sound segments beyond the flaw.
+    /// From sound segments beyond the flaw, the archives' latest calls, and logs that have survived.
     #[serde(default)]
     pub salvaged: Vec<CallRecord>,
 }

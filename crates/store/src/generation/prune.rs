@@ -17,7 +17,7 @@ use super::origin::origin;
 use super::register::Register;
 use super::runs::Run;
 use crate::archive::{
-    BranchId, Cut, History, HistoryError, Kind, Opening, StoredFile, Stretch, Uptime, unless_lost,
+    BranchId, Cut, History, HistoryError, Kind, Opening, Sideline, StoredFile, Stretch, Uptime, unless_lost,
 };
 
 pub struct Pruned {
@@ -45,8 +45,9 @@ pub fn prune_older_than(
     prune(history, before, (!trusts_clocks).then(|| Uptime::now().unwrap_or(nameless)).as_ref())
 }
 
-/// Cuts at the first whole checkpoint from this tick on, or as near to it as may be, whatever the clocks say. A branch that is not
-/// live goes only if it is older than that tick's segment.
+/// Cuts at the first whole checkpoint from this tick on, or as near to it as may be, whatever the clocks say. It is for want of room,
+/// which the live history needs more than any other branch does its past. A branch's own files go only if they are older than
+/// that tick's segment.
 pub fn prune_through(history: &History, tick: Tick) -> Result<Pruned, HistoryError> {
     let mut young = None;
     for (later, _) in history.checkpoints()?.into_iter().filter(|it| it.0 >= tick) {
@@ -56,7 +57,8 @@ pub fn prune_through(history: &History, tick: Tick) -> Result<Pruned, HistoryErr
         }
     }
     let dated = history.segment_dates()?.into_iter().rfind(|it| it.0 <= tick);
-    prune_with_sidelines(history, Time::NEVER, young, dated.map_or_else(Time::default, |it| it.1))
+    let sidelines = history.sidelines(dated.map_or_else(Time::default, |it| it.1))?;
+    forget_old_sidelines(history, sidelines, prune_before(history, Time::NEVER, young, false)?)
 }
 
 /// Keeps every tick that started after `before`, by the venue's clock or by the store's dates, and the checkpoint that they follow.
@@ -66,23 +68,30 @@ pub fn prune(history: &History, before: Time, now: Option<&Uptime>) -> Result<Pr
     let unproven = now.map(|now| first_unproven(history, before, now)).transpose()?.flatten();
     let is_in_doubt = unproven.is_some_and(|unproven| young.is_none_or(|young| unproven < young));
     let young = if is_in_doubt { unproven } else { young };
-    Ok(Pruned { is_in_doubt, ..prune_with_sidelines(history, before, young, before)? })
+    Ok(Pruned { is_in_doubt, ..prune_with_sidelines(history, before, young)? })
 }
 
-/// A branch that has been added to after `in_use_after` keeps its past.
+/// A branch that has been added to since `before` keeps its past.
 fn prune_with_sidelines(
     history: &History,
     before: Time,
     young: Option<Tick>,
-    in_use_after: Time,
 ) -> Result<Pruned, HistoryError> {
-    let sidelines = history.sidelines(in_use_after)?;
+    let sidelines = history.sidelines(before)?;
     let in_use = sidelines
         .iter()
         .filter(|it| it.is_young)
         .filter_map(|it| Some((it.parts_after?.next(), it.branch())));
     let held_by = in_use.min().filter(|&(tick, _)| young.is_none_or(|young| tick < young));
-    let mut pruned = prune_before(history, before, held_by.map(|it| it.0).or(young), false)?;
+    let pruned = prune_before(history, before, held_by.map(|it| it.0).or(young), false)?;
+    forget_old_sidelines(history, sidelines, Pruned { held_by: held_by.map(|it| it.1), ..pruned })
+}
+
+fn forget_old_sidelines(
+    history: &History,
+    sidelines: Vec<Sideline>,
+    mut pruned: Pruned,
+) -> Result<Pruned, HistoryError> {
     let cut = pruned.begins_after;
     for sideline in
         sidelines.into_iter().filter(|it| !it.is_young && it.parts_after.unwrap_or_default() < cut)
@@ -90,7 +99,7 @@ fn prune_with_sidelines(
         let sizes = history.forget(sideline)?;
         (pruned.files, pruned.bytes) = (pruned.files + sizes.len(), pruned.bytes + sizes.iter().sum::<u64>());
     }
-    Ok(Pruned { held_by: held_by.map(|it| it.1), ..pruned })
+    Ok(pruned)
 }
 
 /// If an earlier cut `has_made_room`, a failure must leave that room.
@@ -186,6 +195,9 @@ fn prune_before(
     history.forget_manifests_before(begins_after)?;
     history.forget_uptimes_through(begins_after)?;
     history.forget_doubles_through(begins_after)?;
+    if has_a_cut {
+        history.double_the_cut(begins_after)?;
+    }
     Ok(pruned)
 }
 

@@ -14,7 +14,7 @@ use quayside_host::config::{Sharing, StorePlace};
 use quayside_host::files::Files;
 use quayside_host::home::Home;
 use quayside_host::membership::Stamp;
-use quayside_host::{Config, keys, misuse};
+use quayside_host::{Config, Misuse, keys, misuse};
 use quayside_log::Residents;
 use quayside_wire::{TicketIssuer, TicketKey, Time};
 use quayside_world::Tick;
@@ -22,7 +22,8 @@ use quayside_world::Tick;
 use super::archived::Archived;
 use super::destination::{Destination, is_on_one_host};
 use super::sources::Sources;
-use super::{Findings, Generation, handover, survivors};
+use super::survivors::Survivors;
+use super::{Findings, Generation, handover};
 use crate::archive::{
     BranchId, Census, Claim, History, HistoryError, Kind, Outbox, Whereabouts, unless_lost,
 };
@@ -41,6 +42,16 @@ pub struct Request {
     /// The operator accepts the loss of any ticks after this one.
     pub accepts_loss_after: Option<Tick>,
     pub keeps_older_key: Option<bool>,
+}
+
+impl Request {
+    fn place(&self) -> String {
+        Vec::from_iter(self.stores.iter().map(StorePlace::to_string)).join(" and ")
+    }
+
+    fn unusable(&self, error: HistoryError) -> Misuse {
+        misuse!("cannot restore from {}: {error}", self.place())
+    }
 }
 
 /// The refusal to give up ticks that are known to have been stored, or that a copy which is not read may have. Nothing has been changed.
@@ -100,11 +111,27 @@ pub enum RestoredKeys {
 /// Prepares the disks of `config`'s parts in `home`, and its store. The disks are a draft until a
 /// [`Handover`](super::Handover) is committed.
 pub fn restore(request: &Request, config: &Config, home: &Home, build: &str) -> anyhow::Result<Restored> {
-    let &Request { ref stores, take_over, accepts_loss_after, keeps_older_key, .. } = request;
-    let place = Vec::from_iter(stores.iter().map(StorePlace::to_string)).join(" and ");
-    let unusable = |error: HistoryError| misuse!("cannot restore from {place}: {error}");
-    let Sources { history: source, census, found, old_parts } = Sources::open(request).map_err(unusable)?;
-    let mut archived = Archived::open(&source).map_err(unusable)?;
+    let mut tries = 0;
+    loop {
+        let sources = Sources::open(request).map_err(|error| request.unusable(error))?;
+        tries += 1;
+        match restore_from(&sources, request, config, home, build) {
+            Err(_) if sources.history.is_worth_another_try(tries) => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+fn restore_from(
+    Sources { history: source, census, found, old_parts }: &Sources,
+    request: &Request,
+    config: &Config,
+    home: &Home,
+    build: &str,
+) -> anyhow::Result<Restored> {
+    let &Request { take_over, accepts_loss_after, keeps_older_key, .. } = request;
+    let (place, unusable, census) = (request.place(), |error| request.unusable(error), census.clone());
+    let mut archived = Archived::open(source).map_err(unusable)?;
     let stretch = archived.stretch.clone();
     if !stretch.is_replayable() {
         let build = &stretch.header.build;
@@ -113,9 +140,15 @@ pub fn restore(request: &Request, config: &Config, home: &Home, build: &str) -> 
         )
         .into());
     }
-    archived.read(&source).map_err(unusable)?;
+    archived.read(source).map_err(unusable)?;
+    let mut survivors = Survivors::default();
+    for parts in old_parts {
+        survivors.read(parts, (source, &stretch.header), &home.0).map_err(unusable)?;
+    }
+    let later_calls = [source.latest_calls(&stretch.header).map_err(unusable)?, survivors.own].concat();
+    archived.keep_restrictions(later_calls.clone());
     let mut ending = archived
-        .ending(&source, wall_time())
+        .ending(source, wall_time())
         .map_err(|error| misuse!("cannot restore from {place}: {error}"))?;
     if take_over {
         // A restore that was killed between its checkpoint and its opening has used that tick up.
@@ -123,9 +156,9 @@ pub fn restore(request: &Request, config: &Config, home: &Home, build: &str) -> 
         ending.horizon = checkpoints.into_iter().map(|(tick, _)| tick).fold(ending.horizon, Ord::max);
     }
     let doors_closed = ending.residents.doors_closed;
-    let (mut findings, is_repeated) = archived.findings(&source).map_err(unusable)?;
-    let in_logs = old_parts.iter().flat_map(|parts| survivors::calls_in(parts, &stretch.header, &home.0));
-    let undone = archived.undone(findings.whole_through, &findings.salvaged, in_logs.collect());
+    let (mut findings, is_repeated) = archived.findings(source).map_err(unusable)?;
+    let elsewhere = [later_calls, survivors.doubted].concat();
+    let undone = archived.undone(findings.whole_through, &findings.salvaged, elsewhere);
     let in_unread_copies = (!census.unread.is_empty()).then_some(findings.whole_through);
     let loses_after = archived.loses_after().into_iter().chain(in_unread_copies).min();
     if let Some(after) = loses_after.filter(|&after| accepts_loss_after.is_none_or(|it| it > after)) {
@@ -157,7 +190,7 @@ pub fn restore(request: &Request, config: &Config, home: &Home, build: &str) -> 
         target.follow_line(source.line()?);
     } else {
         let is_second_run = draft.try_exists()?;
-        make_room(&source, &target, last, &lineage, is_second_run.then_some(&draft), config)?;
+        make_room(source, &target, last, &lineage, is_second_run.then_some(&draft), config)?;
     }
     if draft.try_exists()? {
         // Emptied where it is, as it is what shows that a restore was cut short.
@@ -189,6 +222,10 @@ pub fn restore(request: &Request, config: &Config, home: &Home, build: &str) -> 
     if findings.passed_over.is_none() {
         findings.passed_over = target.first_break()?.map(|it| it.to_string());
     }
+    // A file that is pruned before it is listed is never missed.
+    if findings.passed_over.is_some() && !take_over {
+        source.check_was_not_pruned().map_err(unusable)?;
+    }
     if is_scattered && !take_over {
         target.note_copies(&lineage, config.layout.archives().count(), &census)?;
     }
@@ -213,7 +250,7 @@ pub fn restore(request: &Request, config: &Config, home: &Home, build: &str) -> 
         findings,
         is_repeated,
         census,
-        found,
+        found: found.clone(),
         ended_at: archived.ended_at().filter(|_| findings_end == last),
         last_call,
         undone,
@@ -333,6 +370,7 @@ fn make_room(
         );
         spent.extend((1..=claim.number).map(|number| Claim { number, ..claim.clone() }.file().name));
     }
+    let cut = source.cut()?;
     for kind in [Kind::Segment, Kind::Inputs, Kind::Opening, Kind::Checkpoint] {
         let copied = BTreeSet::from_iter(source.ticks(kind)?.into_iter().map(|(tick, _)| tick));
         for (tick, _) in target.ticks(kind)? {
@@ -341,6 +379,13 @@ fn make_room(
             }
             let whose =
                 unless_lost(target.read(kind, tick, |file| Ok((file.header.world, file.header.generation))))?;
+            // That restore has copied it, and the source has been pruned since.
+            if draft.is_some()
+                && Some(tick) <= cut
+                && whose.is_some_and(|it| it.0 == ours.world && it.1 < ours.generation)
+            {
+                continue;
+            }
             let is_of_the_draft = draft.is_some()
                 && matches!(kind, Kind::Opening | Kind::Checkpoint)
                 && whose == Some((ours.world, ours.generation));

@@ -43,8 +43,11 @@ impl Sources {
         };
         let kept = file.filter(is_scattered).map_or(1, |it| it.layout.archives().count());
         let history = read_as_one(&stores, request.branch)?;
-        let history =
-            old_parts.iter().fold(history, |history, parts| history.witnessed_by(parts)).with_doubles()?;
+        let history = old_parts
+            .iter()
+            .fold(history, |history, parts| history.witnessed_by(parts))
+            .with_doubles()?
+            .minding_prunes()?;
         let mut census = history.census(kept)?;
         if let ([_], [owner]) = (&stores[..], &owners[..])
             && is_on_loopback(owner)

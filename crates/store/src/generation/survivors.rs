@@ -1,5 +1,6 @@
 //! The calls that a lost cluster confirmed after its store's end. Only a control replica's disk that has survived has them.
 
+use std::cmp::Ordering;
 use std::path::Path;
 
 use anyhow::Context;
@@ -11,32 +12,54 @@ use quayside_host::membership::Stamp;
 use quayside_log::Remains;
 
 use super::Log;
-use crate::archive::Header;
+use crate::archive::{Header, History, HistoryError};
 
-/// The latest calls in the log of each control replica in `parts` that is of the generation with this header. One log does not
-/// show which were committed, or that it is not a trial's, so they are only to be told of. `scratch` must be there.
-pub(super) fn calls_in(parts: &Path, header: &Header, scratch: &Path) -> Vec<CallRecord> {
-    let is_ours = |folder: &Path| {
-        let part = folder.file_name().and_then(|name| name.to_str()?.parse().ok());
-        matches!(part, Some(Address::Log(Group::Control, _)))
-            && Stamp::lineage_in(folder)
-                .is_some_and(|it| (it.world, it.generation) == (header.world, header.generation))
-    };
-    let mut calls = Vec::new();
-    let folders = Files::real().list(parts).unwrap_or_default();
-    if !folders.is_empty() && !folders.iter().any(|it| is_ours(it)) {
-        tracing::warn!(
-            "{} has no control replica of this world's last generation, so it shows no later calls",
-            parts.display()
-        );
-    }
-    for folder in folders.iter().filter(|it| is_ours(it)) {
-        match read(folder, scratch) {
-            Ok(more) => calls.extend(more),
-            Err(error) => tracing::warn!("cannot look for later calls in {}: {error:#}", folder.display()),
+/// What surviving logs record. One log does not show which of its last calls were committed, but any of them could have been.
+#[derive(Default)]
+pub(super) struct Survivors {
+    /// In the logs of the cluster whose history is restored, or of its successor.
+    pub own: Vec<CallRecord>,
+    /// In those that may be a trial's. They are only to be told of.
+    pub doubted: Vec<CallRecord>,
+}
+
+impl Survivors {
+    /// Adds the latest calls of each control replica in `parts` that may follow the generation with this header. `scratch` must be there.
+    pub fn read(
+        &mut self,
+        parts: &Path,
+        (history, header): (&History, &Header),
+        scratch: &Path,
+    ) -> Result<(), HistoryError> {
+        let (folders, mut has_any) = (Files::real().list(parts).unwrap_or_default(), false);
+        for folder in &folders {
+            let part = folder.file_name().and_then(|name| name.to_str()?.parse().ok());
+            let (Some(Address::Log(Group::Control, _)), Some(lineage)) = (part, Stamp::lineage_in(folder))
+            else {
+                continue;
+            };
+            let calls = match lineage.generation.cmp(&header.generation) {
+                _ if lineage.world != header.world => continue,
+                Ordering::Equal | Ordering::Greater if history.is_continued_by(&lineage)? => &mut self.own,
+                Ordering::Equal => &mut self.doubted,
+                Ordering::Less | Ordering::Greater => continue,
+            };
+            has_any = true;
+            match read(folder, scratch) {
+                Ok(more) => calls.extend(more),
+                Err(error) => {
+                    tracing::warn!("cannot look for later calls in {}: {error:#}", folder.display())
+                }
+            }
         }
+        if !folders.is_empty() && !has_any {
+            tracing::warn!(
+                "{} has no control replica of this world's last generation, so it shows no later calls",
+                parts.display()
+            );
+        }
+        Ok(())
     }
-    calls
 }
 
 fn read(folder: &Path, scratch: &Path) -> anyhow::Result<Vec<CallRecord>> {

@@ -20,7 +20,7 @@ use quayside_host::membership::{Found, Stamp, outdated};
 use quayside_host::{Config, bundles, keys, misuse};
 use quayside_world::{Rules, Tick};
 
-use super::destination::{Destination, is_on_one_host};
+use super::destination::{Destination, is_on_loopback, is_on_one_host};
 use super::draft::Draft;
 use super::stopped::Stopped;
 use super::{Generation, readiness};
@@ -161,6 +161,8 @@ impl Upgrade<'_> {
         let is_shared = Sharing::of(&config, &place) == Sharing::Shared;
         if is_shared {
             self.check_claim(&store, stopped.lineage, old, &config)?;
+        } else if self.take_over && !(is_on_one_host(&config) && is_on_loopback(&config)) {
+            check_are_no_leftovers(old, &config)?;
         }
         if let Some(ours) = stopped.lineage {
             self.check_is_live(&store, &ours).with_context(|| misuse!("cannot go on in {}", config.store))?;
@@ -274,6 +276,23 @@ impl Upgrade<'_> {
         }
         Ok(())
     }
+}
+
+/// `upgrade` and `restore` leave their folders here after those have been carried to their machines. The archives' own copies of
+/// the history would show that the cluster has gone on from them, but those are out of reach.
+fn check_are_no_leftovers(old: &Home, config: &Config) -> anyhow::Result<()> {
+    let folders = config.layout.replicas_of(Group::Control).map(|part| old.disk(part));
+    let stamped = Vec::from_iter(folders.filter(|it| Stamp::lineage_in(it).is_some()));
+    anyhow::ensure!(
+        stamped.is_empty() || !stamped.iter().all(|it| Stamp::is_on_its_way(it)),
+        misuse!(
+            "the folders in {} are as the last `upgrade` or `restore` made them, and have never run, so they lack all that \
+             the cluster has done since. Move them away, and gather every machine's parts there. If the cluster has not \
+             run since, start it once",
+            old.disks().display()
+        )
+    );
+    Ok(())
 }
 
 /// Nothing tells a folder of the first format from its copies.

@@ -185,6 +185,11 @@ impl Conductor {
         absent.filter(|_| self.wish.new_authority).collect()
     }
 
+    /// Whether `[history]` is to keep less than it has.
+    pub fn keeps_less(&self) -> bool {
+        self.plan.old.history.or_more(self.plan.new.history) != self.plan.new.history
+    }
+
     /// Whether ticks would stand still for it.
     pub fn switches(&self) -> bool {
         self.plan.switches

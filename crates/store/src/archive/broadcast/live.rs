@@ -232,9 +232,9 @@ impl Studio {
 
     fn open(&self, blank: &Index, was_there: bool) -> anyhow::Result<(Outlet, Index)> {
         let outlet = Outlet::open(&self.place)?;
-        let index = match outlet.index_unless_emptied()? {
-            Some(there) => self.adopt(there, blank)?,
-            None => {
+        let index = match outlet.index()? {
+            Some(there) if !outlet.was_emptied(&there)? => self.adopt(there, blank)?,
+            left_over => {
                 // One that somebody has deleted does not come back.
                 let ClusterState { lineage, archived, .. } = *self.desk.cluster_state();
                 let anew = Index::new(
@@ -243,7 +243,8 @@ impl Studio {
                     if was_there { archived.max(blank.after) } else { blank.after },
                 );
                 let anew = self.adopt(anew, blank)?;
-                outlet.put_index(&anew).map(|()| anew)?
+                let put = if left_over.is_some() { Outlet::put_index } else { Outlet::create_index };
+                put(&outlet, &anew).map(|()| anew)?
             }
         };
         Ok((outlet, index))

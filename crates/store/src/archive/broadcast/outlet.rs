@@ -57,6 +57,10 @@ impl Outlet {
     /// One lost file is no sign of that, and nor is the expiry of old ones.
     pub(super) fn index_unless_emptied(&self) -> anyhow::Result<Option<Index>> {
         let Some(index) = self.index()? else { return Ok(None) };
+        Ok((!self.was_emptied(&index)?).then_some(index))
+    }
+
+    pub(super) fn was_emptied(&self, index: &Index) -> anyhow::Result<bool> {
         let mut clips = index.shows.iter().flat_map(|show| {
             (1..=show.through.since(show.after) / Clip::TICKS).map(|nth| show.after + nth * Clip::TICKS)
         });
@@ -70,8 +74,7 @@ impl Outlet {
                 self.store.wait(try_join_all(clips.iter().map(|&last| is_there(last))))?.contains(&false),
             )
         };
-        let is_emptied = lacks_any(first.as_slice())? && lacks_any(&latest)?;
-        Ok((!is_emptied).then_some(index))
+        Ok(lacks_any(first.as_slice())? && lacks_any(&latest)?)
     }
 
     /// Whether `ours` may take the place of `there`, which ends earlier. That is so if a slow twin has put an older index back,
@@ -86,6 +89,12 @@ impl Outlet {
             }
         }
         Ok(ours.after == there.after)
+    }
+
+    /// For a place that says that it has no index. A bucket that says so falsely still refuses this.
+    pub(super) fn create_index(&self, index: &Index) -> anyhow::Result<()> {
+        let options = options(PutMode::Create, "application/json", FOR_A_MOMENT);
+        Ok(self.store.wait(self.store.put_with(INDEX, &serde_json::to_vec(index)?, options))?)
     }
 
     /// A bucket may take only one write a second for each name. Another archive may get further while this one waits its
@@ -192,6 +201,19 @@ mod tests {
             outlet.put_index(&index(60)).unwrap();
             assert_eq!(outlet.index().unwrap(), Some(index(stays)));
         }
+    }
+
+    #[test]
+    fn an_index_that_a_bucket_denies_having_in_its_listing_too_is_not_replaced() {
+        let bucket = crate::archive::tests::buckets::Bucket::default();
+        let outlet = Outlet { store: bucket.open("live"), venue: None };
+        let blank = Index::new(Default::default(), Default::default(), Default::default());
+        let index = Index { through: Tick(900), ..blank.clone() };
+        outlet.create_index(&index).unwrap();
+        (*bucket.denies.lock().unwrap(), *bucket.hides.lock().unwrap()) = (Some("live"), true);
+        assert!(outlet.index().unwrap().is_none() && outlet.create_index(&blank).is_err());
+        *bucket.denies.lock().unwrap() = None;
+        assert_eq!(outlet.index().unwrap(), Some(index));
     }
 
     #[test]

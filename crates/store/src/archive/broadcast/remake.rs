@@ -60,6 +60,9 @@ pub fn remake(
         anyhow::Ok(filming.join().expect("filming does not panic"))
     })?;
     // What came before a hole in history can be watched all the same.
-    outlet.put_index(&outlet.index()?.map_or_else(|| index.clone(), |there| there.joined_with(&index)))?;
+    match outlet.index()? {
+        Some(there) => outlet.put_index(&there.joined_with(&index))?,
+        None => outlet.create_index(&index)?,
+    }
     filmed.map(|()| (index, has_a_break && breaks == Breaks::LeftOut))
 }

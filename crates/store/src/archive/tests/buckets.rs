@@ -21,6 +21,10 @@ pub(crate) struct Bucket {
     amiss: Arc<Mutex<Option<(&'static str, u16)>>>,
     /// It says that it has no file whose name begins so, though it lists them.
     pub denies: Arc<Mutex<Option<&'static str>>>,
+    /// Nor does it list them.
+    pub hides: Arc<Mutex<bool>>,
+    /// It gives no token for the rest.
+    lists_at_most: Arc<Mutex<Option<usize>>>,
     /// It answers so many more writes with 429.
     pub puts_off: Arc<Mutex<u32>>,
     /// If there is one, it picks the reads that are cut short.
@@ -90,19 +94,37 @@ impl HttpService for Bucket {
             if !self.carries_a_write().await {
                 return reply(status(400), b"<Error><Code>RequestTimeout</Code></Error>");
             }
+            if request.headers().contains_key("if-none-match")
+                && self.files.lock().unwrap().contains_key(&name)
+            {
+                return reply(status(412), b"<Error><Code>PreconditionFailed</Code></Error>");
+            }
             let body = http_body_util::BodyExt::collect(request.into_body()).await.unwrap().to_bytes();
             self.files.lock().unwrap().insert(name, body.into());
             return reply(status(200).header("etag", "1"), &[]);
         }
-        let files = self.files.lock().unwrap();
+        let mut files = self.files.lock().unwrap();
+        if request.method() == Method::DELETE {
+            files.remove(&name);
+            return reply(status(204), &[]);
+        } else if request.method() == Method::POST {
+            return reply(status(501), b"<Error><Code>NotImplemented</Code></Error>");
+        }
         if let Some(prefix) = query.get("prefix") {
             let after = query.get("start-after").map_or("", |it| it);
             let names = files.iter().filter(|(it, _)| it.starts_with(&**prefix) && it.as_str() > after);
+            let hidden = self.denies.lock().unwrap().filter(|_| *self.hides.lock().unwrap());
+            let names = names.filter(move |(name, _)| hidden.is_none_or(|it| !name.starts_with(it)));
             let date = "<LastModified>2026-01-01T00:00:00Z</LastModified>";
-            let rows = String::from_iter(names.map(|(it, bytes)| {
+            let most = self.lists_at_most.lock().unwrap().unwrap_or(usize::MAX);
+            let more = format!("<IsTruncated>{}</IsTruncated>", names.clone().count() > most);
+            let rows = String::from_iter(names.take(most).map(|(it, bytes)| {
                 format!("<Contents><Key>{it}</Key><Size>{}</Size>{date}</Contents>", bytes.len())
             }));
-            return reply(status(200), format!("<ListBucketResult>{rows}</ListBucketResult>").as_bytes());
+            return reply(
+                status(200),
+                format!("<ListBucketResult>{more}{rows}</ListBucketResult>").as_bytes(),
+            );
         }
         let is_cut_short = self.cuts_short.lock().unwrap().as_mut().is_some_and(|it| it.f32() < 0.3);
         let is_denied = self.denies.lock().unwrap().is_some_and(|it| name.starts_with(it));
@@ -191,4 +213,20 @@ fn files_that_have_failed_together_are_sent_one_at_a_time() {
     assert!(is_out_of_reach(uploader.ship(&history, &upload)));
     uploader.ship(&history, &upload).unwrap();
     assert_eq!(history.segments().unwrap().len(), 3);
+}
+
+#[test]
+fn a_listing_that_is_cut_short_is_not_taken_for_the_whole() {
+    let (bucket, history) = Bucket::with_checkpoints("show");
+    *bucket.lists_at_most.lock().unwrap() = Some(2);
+    assert_eq!(history.checkpoints().unwrap().len(), 2);
+    *bucket.lists_at_most.lock().unwrap() = Some(1);
+    assert!(is_out_of_reach(history.checkpoints()));
+}
+
+#[test]
+fn files_are_deleted_from_a_bucket_that_cannot_do_so_in_bulk() {
+    let (_bucket, history) = Bucket::with_checkpoints("show");
+    history.delete([300, 600].map(|it| Kind::Checkpoint.name(Tick(it))).into()).unwrap();
+    assert_eq!(history.checkpoints().unwrap(), []);
 }

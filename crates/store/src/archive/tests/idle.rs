@@ -840,3 +840,20 @@ fn prune_keeps_the_history_that_a_young_branch_goes_on_from() {
     hall.history.choose(Some(own)).unwrap();
     assert_eq!(hall.read_through().unwrap(), [Tick(901), hall.world.tick()]);
 }
+
+/// No reader can: see `journal/bugs/bug-q7-a-short-list-of-calls.md`.
+#[test]
+#[should_panic(expected = "what is left passes for the whole")]
+fn a_reader_knows_that_a_store_has_been_rolled_back_with_its_doubles() {
+    let mut hall = Hall::open();
+    hall.have_a_visit().unwrap();
+    hall.stand_empty(6000);
+    hall.read_through().unwrap();
+    hall.lose(hall.head.stored().0);
+    hall.history.forget_doubles_through(Tick(u64::MAX)).unwrap();
+    let is_known = hall.history.shortfall().unwrap().is_some_and(|it| it.is_a_loss());
+    let stretches = hall.history.stretches();
+    let read =
+        stretches.and_then(|all| hall.history.follow(&all[0], Tick::OPENING).try_for_each(|it| it.map(drop)));
+    assert!(is_known || read.is_err(), "what is left passes for the whole");
+}

@@ -491,10 +491,12 @@ fn a_copy_is_unbroken_only_as_far_back_as_it_has_fetched() {
         let received =
             HistoryFiles(files.map(|it| (own_copy::id_of(&it.name).unwrap(), it.bytes.into())).collect());
         let tend = Tend {
+            freshness: Default::default(),
             lineage: next.lineage,
             head: next.reached.1,
             received,
             wanted: Vec::new(),
+            has_all_openings: true,
             surveys: true,
             places: Default::default(),
         };
@@ -578,12 +580,15 @@ fn a_machines_own_copy_tells_of_a_loss_in_any_generation_that_has_had_it() {
         }
         let Writer { mut uploader, lineage, reached: (_, head), .. } =
             live.next_generation(&history).restarted(Sharing::Scattered);
-        let (history, claim, has_head) = uploader.open_copy(&history, &lineage, head).unwrap();
+        let (history, claim, has_head) =
+            uploader.open_copy(&history, &lineage, head, Default::default()).unwrap();
         let tend = Tend {
+            freshness: Default::default(),
             lineage,
             head,
             received: Default::default(),
             wanted: Vec::new(),
+            has_all_openings: true,
             surveys: true,
             places: Default::default(),
         };

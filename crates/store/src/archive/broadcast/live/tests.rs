@@ -44,8 +44,12 @@ impl Rig {
             airing: Default::default(),
             admission: Default::default(),
         };
-        let tuning =
-            quayside_cluster::protocol::airing::Tuning { channel: Some(channel), after: 0, archives: 1 };
+        let tuning = quayside_cluster::protocol::airing::Tuning {
+            channel: Some(channel),
+            after: 0,
+            archives: 1,
+            is_one_vote: true,
+        };
         cluster_state.airing.tune(ArchiveId(0), tuning, Tick::OPENING);
         let blank = Index::new(cluster_state.lineage.world, BTreeSet::new(), Tick::OPENING);
         let studio = Studio {

@@ -10,7 +10,7 @@ use quayside_host::config::{Retention, WhenFull};
 use quayside_host::files::Space;
 
 use super::*;
-use crate::archive::pruner::Rounds;
+use crate::archive::pruner::{Nudge, Rounds};
 use crate::tests::storage::mount::Mount;
 
 const DISK_BYTES: u64 = 2 << 20;
@@ -19,7 +19,11 @@ const KEEPS_NOTHING: Retention =
     Retention { keep_for: Some(quayside_host::config::Age(Duration::ZERO)), when_full: WhenFull::Wait };
 
 fn small_disk() -> Option<(Mount, PathBuf)> {
-    match Mount::new(&format!("mount -t tmpfs -o size={DISK_BYTES} none disk")) {
+    disk_with(&format!("size={DISK_BYTES}"))
+}
+
+fn disk_with(options: &str) -> Option<(Mount, PathBuf)> {
+    match Mount::new(&format!("mount -t tmpfs -o {options} none disk")) {
         Ok(mount) => {
             let store = mount.0.path().join("disk/history");
             Some((mount, store))
@@ -43,8 +47,14 @@ impl Hall {
     }
 
     fn take_a_round(&self, retention: Retention, store: &Path) -> Pruning {
-        let mut rounds = Rounds::new(retention);
-        rounds.take(&StorePlace::Folder(store.into()), &self.lineage, self.head, Instant::now());
+        self.take_a_round_as(Sharing::Private, retention, store)
+    }
+
+    fn take_a_round_as(&self, sharing: Sharing, retention: Retention, store: &Path) -> Pruning {
+        let mut rounds = Rounds::new(retention, sharing);
+        let nudge =
+            Nudge { ours: self.lineage, head: self.head, awaits_an_opening: sharing == Sharing::Scattered };
+        rounds.take(&StorePlace::Folder(store.into()), &nudge, Instant::now());
         rounds.pruning()
     }
 }
@@ -55,8 +65,17 @@ fn a_copy_says_when_its_disk_is_short_of_room_and_still_takes_what_the_log_is_to
     let (folder, way_in) = (tempfile::tempdir().unwrap(), store.clone());
     let (reach, uploader) = (move |_| History::in_folder(&way_in), Uploader::new(Sharing::Scattered, "test"));
     let mut keeper = StoreKeeper::new(uploader, Outbox::of(folder.path()), Arc::new(reach));
-    let (head, received, wanted, places) = Default::default();
-    let tend = Tend { lineage: lineage(1), head, received, wanted, surveys: false, places };
+    let (head, freshness, received, wanted, places) = Default::default();
+    let tend = Tend {
+        lineage: lineage(1),
+        head,
+        freshness,
+        received,
+        wanted,
+        has_all_openings: true,
+        surveys: false,
+        places,
+    };
     assert!(!keeper.tend(&tend).is_short);
     leave_free(&store, DISK_BYTES / 5);
     assert!(keeper.tend(&tend).is_short);
@@ -132,7 +151,7 @@ fn neither_a_trial_nor_a_cluster_with_a_rival_prunes_by_itself() {
 }
 
 #[test]
-fn room_is_not_made_from_the_past_of_a_younger_branch() {
+fn a_younger_branch_does_not_keep_the_live_history_from_making_room_and_keeps_its_own_files() {
     let mut hall = Hall::open();
     hall.stand_empty(3000);
     (0..3).for_each(|_| hall.have_a_visit().unwrap());
@@ -140,12 +159,12 @@ fn room_is_not_made_from_the_past_of_a_younger_branch() {
     hall.stand_empty(600);
     hall.have_a_visit().unwrap();
 
-    let (pruned, own) =
-        (crate::generation::prune_through(&hall.history, Tick(4200)), hall.uploader.own_line());
-    let (pruned, own) = (pruned.unwrap(), own.unwrap().tip());
-    assert_eq!((pruned.begins_after, pruned.held_by), (Tick(900), Some(own)));
-    hall.history.choose(Some(own)).unwrap();
-    assert_eq!(hall.read_through().unwrap(), [Tick(901), hall.world.tick()]);
+    let branch = hall.history.along(hall.uploader.own_line().unwrap());
+    let own_files = || Vec::from_iter(branch.chain().unwrap().into_iter().filter(|it| it.0 > Tick(3000)));
+    let before = own_files();
+    let pruned = crate::generation::prune_through(&hall.history, Tick(4200)).unwrap();
+    assert_eq!((pruned.begins_after, pruned.held_by), (Tick(4200), None));
+    assert!(!before.is_empty() && own_files() == before);
 }
 
 #[test]
@@ -253,5 +272,85 @@ fn a_hole_makes_no_young_history_go() {
         let (mut hall, before) = (hall, SCHEDULE.start_of(Tick(before)));
         let _folder = hall.dated(|tick| SCHEDULE.start_of(tick));
         assert_eq!(prune(&hall.history, before, None).unwrap().begins_after, Tick(cut));
+    }
+}
+
+#[test]
+fn history_goes_on_being_stored_on_a_disk_that_has_far_more_blocks_than_inodes() {
+    let Some((_mount, store)) = disk_with("size=64m,nr_inodes=400") else { return };
+    let mut hall = Hall::in_folder(&store);
+    for _ in 0..40 {
+        hall.have_a_visit().unwrap();
+        assert_eq!(hall.take_a_round(MAKES_ROOM, &store).trouble, None);
+    }
+    let [first, last] = hall.read_through().unwrap();
+    assert!(first > Tick(1) && last.since(first) > 3000, "{first} to {last}");
+}
+
+#[test]
+fn a_shared_store_keeps_less_only_on_an_operators_word_and_more_on_any_archives() {
+    let store = tempfile::tempdir().unwrap();
+    let mut hall = Hall::in_folder(store.path());
+    (0..3).for_each(|_| hall.have_a_visit().unwrap());
+    for (tick, _) in hall.history.segments().unwrap() {
+        let date = std::time::SystemTime::now() - quayside_wire::TICK * (1830 - tick.0) as u32;
+        fs::File::open(store.path().join(Kind::Segment.name(tick))).unwrap().set_modified(date).unwrap();
+    }
+    let first_after_a_round = || {
+        let trouble = hall.take_a_round_as(Sharing::Shared, KEEPS_NOTHING, store.path()).trouble;
+        (hall.read_through().unwrap()[0].0, trouble.is_some_and(|it| it.contains("quayside claim")))
+    };
+    assert_eq!(first_after_a_round(), (1, true));
+    hall.history.offer_retention(KEEPS_NOTHING, false).unwrap();
+    assert_eq!(first_after_a_round(), (1, true));
+    hall.history.agree_to(KEEPS_NOTHING).unwrap();
+    hall.history.offer_retention(Retention { keep_for: "1d".parse().ok(), ..KEEPS_NOTHING }, false).unwrap();
+    assert_eq!(first_after_a_round(), (1, true));
+    hall.history.agree_to(KEEPS_NOTHING).unwrap();
+    assert_eq!(first_after_a_round(), (1501, false));
+}
+
+#[test]
+fn the_only_checkpoint_that_a_prune_leaves_is_read_from_its_double_if_it_is_lost() {
+    let mut hall = Hall::open();
+    (0..2).for_each(|_| hall.have_a_visit().unwrap());
+    hall.ship(SEGMENT_TICKS * 2, |_| {}).unwrap();
+    let cut = crate::generation::prune_through(&hall.history, Tick(1200)).unwrap().begins_after;
+    let checkpoints = hall.history.checkpoints().unwrap();
+    hall.history.delete(checkpoints.iter().map(|it| Kind::Checkpoint.name(it.0)).collect()).unwrap();
+    let (history, end) = (hall.history.with_doubles().unwrap(), hall.world.tick());
+    let replayed = history.replay_to(&history.last_stretch().unwrap(), end).unwrap();
+    assert_eq!((cut, replayed.world().digest()), (Tick(1200), hall.world.digest()));
+}
+
+#[test]
+fn a_reader_who_is_overtaken_by_a_prune_is_told_so_and_of_no_hole() {
+    let mut hall = Hall::open();
+    (0..3).for_each(|_| hall.have_a_visit().unwrap());
+    hall.lose(1620);
+    let reader = hall.history.along(&Default::default()).minding_prunes().unwrap();
+    crate::generation::prune_through(&hall.history, Tick(900)).unwrap();
+    assert!(
+        matches!(reader.segment(Tick(1620)), Err(HistoryError::Hole(_))) && !reader.is_worth_another_try(1)
+    );
+    for read in [reader.segment(Tick(900)).map(drop), reader.checkpoint(Tick(600)).map(drop)] {
+        assert!(matches!(read, Err(HistoryError::PrunedMeanwhile(Tick(900)))), "{read:?}");
+    }
+    assert!(reader.is_worth_another_try(1));
+}
+
+#[test]
+fn a_copy_makes_no_cut_while_it_awaits_the_opening_of_its_generation() {
+    let store = tempfile::tempdir().unwrap();
+    let lineage = Lineage::of_generation(WorldId(1), 2, StartId(1));
+    let mut hall = Hall { lineage, ..Hall::in_folder(store.path()) };
+    (0..3).for_each(|_| hall.have_a_visit().unwrap());
+    for (tick, _) in hall.history.segments().unwrap() {
+        let date = std::time::SystemTime::now() - quayside_wire::TICK * (1830 - tick.0) as u32;
+        fs::File::open(store.path().join(Kind::Segment.name(tick))).unwrap().set_modified(date).unwrap();
+    }
+    for (sharing, cut) in [(Sharing::Scattered, None), (Sharing::Private, Some(Tick(1500)))] {
+        assert_eq!(hall.take_a_round_as(sharing, KEEPS_NOTHING, store.path()), Pruning::default());
+        assert_eq!(hall.history.cut().unwrap(), cut);
     }
 }

@@ -228,10 +228,16 @@ fn an_archive_offers_no_file_that_a_trial_has_left_in_its_own_copy() {
     real.lineage.add(Start::new(5, None));
     for head in [real.reached.1, Head::at(Tick(900), Link([1; 16]))] {
         let mut uploader = Uploader::new(Sharing::Scattered, "test");
-        let mut end = || uploader.open_copy(&history, &real.lineage, head).ok().map(|it| it.0.end().unwrap());
+        let mut end = |time| {
+            let now = quayside_wire::Time(time);
+            uploader
+                .open_copy(&history, &real.lineage, head, quayside_archive::Freshness { now, as_of: now })
+                .ok()
+                .map(|it| it.0.end().unwrap())
+        };
         // At its first look it may offer nothing, as the later start could be its own cluster's.
-        assert!(end().is_none_or(|end| end == Tick(120)));
-        assert_eq!(end(), Some(Tick(120)));
+        assert!(end(1).is_none_or(|end| end == Tick(120)));
+        assert_eq!(end(2), Some(Tick(120)));
     }
     assert_eq!(standings(&history), [Standing::Rival]);
 }
@@ -394,8 +400,15 @@ fn an_archive_opens_no_branch_for_a_start_that_another_has_heard_of_first_but_do
         real.lineage.add(Start::new(5, None));
         real.ship(&history, 1).unwrap();
         let mut slower = Uploader::new(Sharing::Scattered, "test");
-        assert!(slower.open_copy(&history, &behind, head).is_err());
-        slower.open_copy(&history, if hears { &real.lineage } else { &behind }, head).unwrap();
+        let at = |now, as_of| quayside_archive::Freshness {
+            now: quayside_wire::Time(now),
+            as_of: quayside_wire::Time(as_of),
+        };
+        // For as long as it hears only a replica that is behind, even one that is catching up.
+        for look in 0..9 {
+            assert!(slower.open_copy(&history, &behind, head, at(10 + look, look)).is_err());
+        }
+        slower.open_copy(&history, if hears { &real.lineage } else { &behind }, head, at(20, 11)).unwrap();
         assert_eq!(standings(&history).is_empty(), hears);
     }
 }
@@ -410,7 +423,7 @@ fn an_archive_that_hears_first_from_a_replica_that_is_behind_does_not_take_its_o
     fs::create_dir_all(&folder).unwrap();
     quayside_host::membership::Stamp::new(real.lineage).write(&Files::real(), &folder).unwrap();
     let mut restarted = real.restarted(Sharing::Scattered).on_disk(disk.path(), "var");
-    restarted.uploader.open_copy(&history, &behind, real.reached.1).unwrap();
+    restarted.uploader.open_copy(&history, &behind, real.reached.1, Default::default()).unwrap();
     assert_eq!(standings(&history), []);
 }
 

@@ -1,0 +1,81 @@
+//! Stores a ban, a dismissal or a change of keys at once. Its segment is whole only up to two seconds later, and a restore
+//! must not undo such a call. Every archive does so, on duty or not.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use quayside_cluster::Outbox;
+use quayside_cluster::control_client::ControlClient;
+use quayside_cluster::protocol::address::ArchiveId;
+use quayside_cluster::protocol::calls::{Action, CallRecord};
+use quayside_cluster::protocol::control::ClusterState;
+use quayside_cluster::protocol::history::Head;
+use quayside_cluster::protocol::lineage::Lineage;
+use quayside_cluster::protocol::tick_events::TickEvents;
+use quayside_world::Tick;
+
+use crate::Job;
+
+/// They pile up only while the store takes no segments.
+const MOST_TICKS: usize = 1024;
+
+/// The calls about access that no stored segment has yet. They take the place of those that this archive stored before.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LatestCalls {
+    pub by: ArchiveId,
+    pub lineage: Lineage,
+    /// Where history ended.
+    pub after: Head,
+    /// Oldest first, and never none. Each has only its calls.
+    pub ticks: Vec<Arc<TickEvents>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct CallWatcher {
+    id: ArchiveId,
+    /// The first tick that it has not looked at.
+    next: Tick,
+    unstored: VecDeque<Arc<TickEvents>>,
+}
+
+impl CallWatcher {
+    pub fn new(id: ArchiveId) -> CallWatcher {
+        CallWatcher { id, next: Tick::OPENING, unstored: VecDeque::new() }
+    }
+
+    /// Gives the first tick whose events it still needs.
+    pub fn wake(&mut self, state: &ClusterState, control: &ControlClient, out: &mut Outbox<Job>) -> Tick {
+        self.next = self.next.max(state.archived.next());
+        self.unstored.retain(|it| it.tick > state.archived);
+        let known = self.unstored.len();
+        while let Some(TickEvents { tick, calls, .. }) = control.tick_events(self.next).map(|it| &**it) {
+            if calls.iter().any(is_about_access) {
+                let calls = TickEvents { tick: *tick, calls: calls.clone(), ..TickEvents::default() };
+                self.unstored.push_back(calls.into());
+            }
+            self.next = tick.next();
+        }
+        if self.unstored.len() > known {
+            self.unstored.drain(..self.unstored.len().saturating_sub(MOST_TICKS));
+            let ticks = self.unstored.iter().cloned().collect();
+            let calls = LatestCalls { by: self.id, lineage: state.lineage, after: state.head, ticks };
+            out.begin(Job::StoreCalls(Box::new(calls)));
+        }
+        self.next
+    }
+}
+
+fn is_about_access(call: &CallRecord) -> bool {
+    use Action::*;
+    call.refused.is_none()
+        && matches!(
+            call.action,
+            Remove { .. }
+                | Ban { .. }
+                | Unban { .. }
+                | Appoint { .. }
+                | Dismiss { .. }
+                | Doors { .. }
+                | TicketKeys(_)
+        )
+}

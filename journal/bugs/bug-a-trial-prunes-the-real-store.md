@@ -1,0 +1,21 @@
+# N2: a trial from snapshots deleted the real history
+
+**Found by** an independent test.
+
+**How it showed.** Copies of the machines' disk images ran with the real store and a short `keep_for`. They deleted every segment of a history that was to be kept for ever.
+
+**Cause.** A snapshot has the same bytes, inodes and paths as its original, so it passes for a restart. An archive of the live cluster pruned by its own file.
+
+**Fix.** A shared store records the setting, in `retention.json`, and an archive prunes by whichever of the two keeps more. A file can make the record keep more. Only `change`, when it shortens the setting, and `claim` can make it keep less.
+
+| Also considered | Why not |
+|---|---|
+| Prune only once `keep_for` has passed in uptime | A trial with `keep_for = "10s"` waits 10 s. A real cluster that restarts weekly would never prune to 30 days |
+| Accept a new setting if the schedule has not restarted | An archive can hear the old schedule just after a cold start |
+| Accept it with each new generation | To try out an upgrade is what trials are for |
+
+A store of an earlier release has no record. If it has been pruned before, the first archive's setting is taken. Otherwise it keeps all, and `status` asks for a `claim`.
+
+**Test.** `a_shared_store_keeps_less_only_on_an_operators_word_and_more_on_any_archives`.
+
+**Cost.** To keep less by editing the file and restarting now takes a `claim` too. A trial whose file keeps more stops the real cluster's pruning until the `claim` that its fork needs anyway.

@@ -36,17 +36,12 @@ impl Ground {
         self.has_ceilings
     }
 
-    /// Whether one whose feet are at a place and a height may have no way out: they are in a closed zone, or in a solid whose
-    /// top has no headroom. Nobody is eased through a floor, so those who stay there are [moved](crate::Straggler).
+    /// Whether one whose feet are at a place and a height is in a closed zone, or inside a solid. The way out may be long, and
+    /// nobody is eased through a floor, so those who stay there are [moved](crate::Straggler).
     pub fn is_trap_at(&self, place: Place, z: i32, role: impl Into<Access>) -> bool {
         let role = role.into();
-        let is_built_in = || {
-            let around = self.built_at(place, role).filter(|it| !it.is_over(z));
-            let top = around.map(|it| it.top(place)).max().unwrap_or(0);
-            let disc = Disc::broadest(place, z, role);
-            top > z.saturating_add(SLOP) && !self.ceiling(disc, disc.radius).clears(top)
-        };
-        self.is_closed_at(place, z, role) || self.has_ceilings && is_built_in()
+        let holds_them = |it: &Solid| !it.is_over(z) && it.top(place) > z.saturating_add(SLOP);
+        self.is_closed_at(place, z, role) || self.built_at(place, role).any(holds_them)
     }
 
     /// Whether there is a ceiling over a body that is no higher than the feet of another.

@@ -14,24 +14,37 @@ const FAR_A_BLOCK: usize = 128;
 /// A lot of 1,500 who are all inside so many blocks is still stepped within a tick.
 pub(super) const MOST_IN_A_CHANGE: usize = 16;
 
+/// Open or not, every zone goes to every part twice a second. With 3,000 the control group keeps changing its leader.
+const MOST_ZONES: usize = 1000;
+/// A zone's name takes as much room as one more zone for so many bytes.
+const NAME_BYTES_A_ZONE: usize = 32;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "the venue has the like of {found} blocks and zones in one place, and over {most} can make ticks late; use fewer, \
-     with fewer corners, or spread them out"
-)]
-pub struct Cluttered {
-    found: usize,
-    most: usize,
+pub enum Cluttered {
+    #[error(
+        "the venue has the like of {found} blocks and zones in one place, and over {most} can make ticks late; use fewer, \
+         with fewer corners, or spread them out"
+    )]
+    Pile { found: usize, most: usize },
+    #[error(
+        "the venue has the like of {found} zones, and over {most} can make ticks late; use fewer, with fewer corners or \
+         shorter names"
+    )]
+    Zones { found: usize, most: usize },
 }
 
 impl Venue {
     /// Whether it may take the place of any other.
     pub fn is_uncluttered(&self) -> bool {
-        self.clutter() <= MOST_IN_A_CHANGE
+        self.bulk_of_zones() <= MOST_ZONES && self.clutter() <= MOST_IN_A_CHANGE
     }
 
     /// Whether it may take the place of `now`. A pile that is there may stay, but nothing new goes on it or beside it.
     pub fn check_change(&self, now: &Venue) -> Result<(), Cluttered> {
+        let (found, most) = (self.bulk_of_zones(), MOST_ZONES.max(now.bulk_of_zones()));
+        if found > most {
+            return Err(Cluttered::Zones { found, most });
+        }
         at_most(MOST_IN_A_CHANGE.max(now.clutter()), self.clutter())?;
         let key = |&Block { rect: Bounds { min, max }, height, underside }: &Block| {
             [min.x, min.y, max.x, max.y, height, underside]
@@ -39,6 +52,14 @@ impl Venue {
         let had = BTreeSet::from_iter(now.blocks.iter().map(key));
         let is_new_zone = |name: &str, zone: &Zone| now.zones.get(name) != Some(zone);
         at_most(MOST_IN_A_CHANGE, self.highest_pile(|block| !had.contains(&key(block)), is_new_zone).0)
+    }
+
+    /// The room that its zones take in a message, in plain zones.
+    fn bulk_of_zones(&self) -> usize {
+        let bulk = |(name, zone): (&String, &Zone)| {
+            1 + zone.outline.len() / CORNERS_A_BLOCK + name.len() / NAME_BYTES_A_ZONE
+        };
+        self.zones.iter().map(bulk).sum()
     }
 
     /// The most blocks, and zones with rules, that the step finds near any one place: within a metre or two, or more
@@ -74,7 +95,7 @@ impl Venue {
 }
 
 fn at_most(most: usize, found: usize) -> Result<(), Cluttered> {
-    if found <= most { Ok(()) } else { Err(Cluttered { found, most }) }
+    if found <= most { Ok(()) } else { Err(Cluttered::Pile { found, most }) }
 }
 
 #[cfg(test)]
@@ -107,6 +128,21 @@ mod tests {
             Zone { outline: vec![Place::default(); 100], ..Zone::stage(venue.bounds()) },
         );
         assert_eq!(venue.clutter(), 26);
+    }
+
+    #[test]
+    fn thousands_of_open_zones_may_stay_but_no_change_brings_them() {
+        let seats = |count: usize, digits: usize| {
+            let mut venue = Venue::hall(Place::from_metres(99.0, 99.0), Vec::new());
+            let seat = Zone::open(venue.bounds());
+            venue.zones = (0..count).map(|nth| (format!("{nth:0digits$}"), seat.clone())).collect();
+            venue
+        };
+        let is_taken = |new: Venue, now| new.is_uncluttered() || new.check_change(&seats(now, 4)).is_ok();
+        assert!(is_taken(seats(1000, 4), 0) && is_taken(seats(2999, 4), 3000));
+        assert!(
+            !is_taken(seats(1001, 4), 0) && !is_taken(seats(3001, 4), 3000) && !is_taken(seats(600, 40), 0)
+        );
     }
 
     #[test]

@@ -1,14 +1,14 @@
-//! Finds a place for those whom easing has left in a closed zone, or in a block under a ceiling.
+//! Finds a place for those whom easing has left in a closed zone, or in a block.
 
 use serde::{Deserialize, Serialize};
 
 use super::{Landing, Landings, Overflow};
-use crate::{Access, Body, BodyId, Ground, Place};
+use crate::{Access, Body, BodyId, Ground, Lattice, Place};
 
 /// A way out is looked for over about three hectares.
 const MOST_TILES: usize = 1 << 17;
 
-/// A body whose centre is in a zone that does not admit it, or in a block that a ceiling keeps it from climbing.
+/// A body whose centre is in a zone that does not admit it, or in a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Straggler {
     pub body: BodyId,
@@ -44,6 +44,11 @@ impl Landings {
         };
         let role = role.into();
         let anywhere = self.lattice(whole, role);
+        let ground = self.ground.as_ref().expect("a tick has begun");
+        // From inside a block under the open sky, the nearest ground would be its top.
+        if !ground.has_ceilings() && !ground.is_closed_at(place, elevation, role) {
+            return self.land_anywhere(&anywhere);
+        }
         self.way_out.take_if(|(whose, search)| *whose != role || !search.has_reached(place, elevation));
         let (_, search) = self.way_out.get_or_insert_with(|| (role, Overflow::leaving(place, elevation)));
         let mut tiles_left = self.tiles_left.min(MOST_TILES.saturating_sub(search.tiles_reached()));
@@ -56,13 +61,15 @@ impl Landings {
                 Landing::At(place, z)
             }
             None if self.tiles_left == 0 => Landing::NoRoom,
-            None => {
-                let mut cursor = self.cursor_anywhere;
-                let landing = self.land(&anywhere, &mut cursor);
-                self.cursor_anywhere = cursor;
-                landing
-            }
+            None => self.land_anywhere(&anywhere),
         }
+    }
+
+    fn land_anywhere(&mut self, anywhere: &Lattice) -> Landing {
+        let mut cursor = self.cursor_anywhere;
+        let landing = self.land(anywhere, &mut cursor);
+        self.cursor_anywhere = cursor;
+        landing
     }
 }
 
@@ -99,6 +106,31 @@ mod tests {
         assert!(
             landed(150, [30.0, 20.0], &[corridor, fence, side]).iter().all(|&[x, y]| x > 20.0 && y > 2.0)
         );
+    }
+
+    #[test]
+    fn one_who_is_deep_inside_a_block_is_a_straggler_and_lands_beside_it_if_there_is_any_ground() {
+        for (depth, height, lands_at) in [(110.0, 2.0, 0.0), (160.0, 200.0, 200.0)] {
+            let (rect, height) = (Bounds::from_metres([0.0, 0.0, 200.0, depth]), crate::units(height));
+            let venue = Arc::new(Venue::hall(
+                Place::from_metres(200.0, 160.0),
+                vec![crate::Block { rect, height, underside: 0 }],
+            ));
+            let (body, ground) =
+                (Body::grown(BodyId(1), Place::from_metres(100.0, 20.0)), Ground::new(&venue));
+            let stragglers = Straggler::among(&[body, body.at_elevation(height)], &ground);
+            assert_eq!(stragglers.len(), 1);
+            let mut landings = Landings::default();
+            let landed = (1..200).find_map(|tick| {
+                landings.begin(Tick(tick), &venue);
+                if let Landing::At(_, z) = landings.land_straggler(stragglers[0], PlayerRole::Fan) {
+                    Some(z)
+                } else {
+                    None
+                }
+            });
+            assert_eq!(landed, Some(crate::units(lands_at)));
+        }
     }
 
     #[test]

@@ -1,0 +1,27 @@
+# Thousands of open zones made ticks late, and a deep block kept its bodies
+
+**Who found it.** An independent test of the core, on real processes.
+
+## Open zones
+
+**How it showed.** A change that named a zone for each of 9,000 seats was taken. From then on most ticks were late. With 3,000 the control group had seven elections in 20 s.
+
+**Cause.** The guard of a change counted only zones with rules, which slow the physics. But every zone is in each cluster state, twice, and in each kept checkpoint.
+
+**Fix.** A change that leaves over 1,000 zones, and more than there were, is refused. Outlines and long names count for more.
+
+**Not done.** To send and log the venue only when it changes, as the terrain is, would lift the limit. A world's first venue is not checked, as it is not for piles.
+
+**Test.** `thousands_of_open_zones_may_stay_but_no_change_brings_them`.
+
+## A deep block
+
+**How it showed.** A player on whom a block was built from wall to wall slid for 72 s, where the manual promises a move after 30.
+
+**Cause.** Only a closed zone, or a block under a ceiling, counted as a place to be moved out of.
+
+**Fix.** Any solid does. Under the open sky the body lands as a joiner who may go anywhere, since the nearest ground would be the block's own top.
+
+**Test.** `one_who_is_deep_inside_a_block_is_a_straggler_and_lands_beside_it_if_there_is_any_ground`.
+
+**Cost.** A survey looks for a block under each body, five times a second, as it did in venues with ceilings.

@@ -192,8 +192,9 @@ describe.each([
     const gates = Object.assign(new Gates(300), { handshakeTrips: it.handshakeTrips });
     return (await knockThrough(it.outageMs, gates)).backMs;
   };
-  test.fails("it is back within 5 s too", async () => expect(await backMs()).toBeLessThan(5_000));
-  test(`it is back within ${it.atWorstMs} ms`, async () => expect(await backMs()).toBeLessThan(it.atWorstMs));
+  test.fails("the player is back within 5 s too", async () => expect(await backMs()).toBeLessThan(5_000));
+  test(`the player is back within ${it.atWorstMs} ms`, async () =>
+    expect(await backMs()).toBeLessThan(it.atWorstMs));
 });
 
 /** How long after an outage a player hears a gate again, if connections try ever more seldom meanwhile, as TCP's do. */

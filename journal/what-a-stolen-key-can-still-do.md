@@ -2,6 +2,8 @@
 
 **Problem.** P11 says that each part may say only what it needs to. An independent review held SECURITY.md's table against that (J24, J26), and found keys that can do more.
 
+Each open bug here has a test in `crates/log` that is expected to fail, but for the sim node's.
+
 ## Mended
 
 A sim node, a director or an archive could move the venue's clock forward, by any amount, with one question about the time. They had that say because timekeepers that all restart may set the clock earlier than a survivor has it.

@@ -107,9 +107,8 @@ impl Rig {
     }
 }
 
-/// P9: the venue recovers by itself when the load falls. The disks hold three times what the players need.
-#[test]
-fn a_shard_whose_disks_a_stolen_key_has_filled_goes_on_once_the_thief_has_gone() {
+/// Returns the size of the disks, which hold three times what the players need, and whether the thief has filled them.
+fn flooded_by_a_stolen_key() -> (Rig, usize, bool) {
     let mut rig = Rig::small(1).with_players(16);
     rig.run_for(seconds(100));
     let disks = 3 * rig.bytes_of(rig.leader(SHARD).unwrap());
@@ -125,7 +124,22 @@ fn a_shard_whose_disks_a_stolen_key_has_filled_goes_on_once_the_thief_has_gone()
         }
         rig.witness.tell_all(Address::Gate(GateId(1)), SHARD, Submit { inputs }.into());
     };
-    assert!(rig.run_on_disks_of(disks, seconds(30), flood), "the flood filled nothing");
+    let are_filled = rig.run_on_disks_of(disks, seconds(30), flood);
+    (rig, disks, are_filled)
+}
+
+/// An open bug: see `journal/what-a-stolen-key-can-still-do.md`.
+#[test]
+#[should_panic(expected = "the flood filled the disks")]
+fn a_stolen_gate_key_cannot_fill_disks_that_hold_three_times_what_the_players_need() {
+    assert!(!flooded_by_a_stolen_key().2, "the flood filled the disks");
+}
+
+/// P9: the venue recovers by itself when the load falls.
+#[test]
+fn a_shard_whose_disks_a_stolen_key_has_filled_goes_on_once_the_thief_has_gone() {
+    let (mut rig, disks, are_filled) = flooded_by_a_stolen_key();
+    assert!(are_filled, "the flood filled nothing");
     rig.run_on_disks_of(disks, seconds(90), |_| {});
     assert!(!rig.run_on_disks_of(disks, seconds(1), |_| {}) && rig.seals_within(seconds(2)));
 }

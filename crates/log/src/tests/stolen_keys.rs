@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use quayside_cluster::Address;
-use quayside_cluster::protocol::address::{ArchiveId, GateId, Group};
+use quayside_cluster::protocol::address::{ArchiveId, DirectorId, GateId, Group};
 use quayside_cluster::protocol::calls::PullSanctions;
 use quayside_cluster::protocol::control::Proposal;
-use quayside_cluster::protocol::message::{Hail, SessionRequest};
+use quayside_cluster::protocol::finality::Checkpoint;
+use quayside_cluster::protocol::message::{Hail, SessionRequest, Submit};
 use quayside_wire::Time;
+use quayside_world::{Digest, InputNumber, Venue};
 
+use super::SHARD;
 use super::rig::Rig;
 
 const THIEF: Address = Address::Gate(GateId(9));
@@ -70,4 +73,33 @@ fn the_log_takes_no_tick_to_be_stored_on_the_word_of_one_archive_of_three() {
     rig.witness.propose(Address::Archive(ArchiveId(2)), Proposal::Archived(sealed, Default::default()));
     rig.run_for(Duration::from_secs(1));
     assert_eq!(rig.witness.cluster_state().archived, before, "one archive's word was taken");
+}
+
+/// An open bug, on the same page.
+#[test]
+#[should_panic(expected = "one director's word was taken")]
+fn the_log_keeps_no_checkpoint_that_one_director_has_made_up() {
+    let mut rig = running();
+    let (tick, digest) = (rig.last_seal(Group::Control), Digest(u64::MAX));
+    let checkpoint = Checkpoint { tick, digest, ..Checkpoint::opening(Venue::plaza()) }.into();
+    let lie = Proposal::Kept { checkpoint, digests: Vec::new(), hashes: Default::default() };
+    rig.witness.propose(Address::Director(DirectorId(0)), lie);
+    for _ in 0..100 {
+        rig.run_for(Duration::from_millis(10));
+        assert_ne!(rig.witness.cluster_state().kept.digest, digest, "one director's word was taken");
+    }
+}
+
+/// An open bug, on the same page.
+#[test]
+#[should_panic(expected = "the thief's input took effect")]
+fn a_gate_cannot_act_for_a_player_who_has_never_come_to_it() {
+    let mut rig = running().with_players(1);
+    rig.witness.chatter = 0.0;
+    let (body, tick) = (rig.witness.admitted(0).body, rig.witness.cluster_state().schedule.tick_at(rig.now));
+    let forged = rig.witness.make(body, InputNumber(10_000), tick);
+    rig.witness.tell_all(THIEF, SHARD, Submit { inputs: vec![forged] }.into());
+    rig.run_for(Duration::from_secs(2));
+    let logged = rig.witness.history.inputs_of(Default::default(), tick).expect("its tick is sealed");
+    assert!(!logged.contains(&forged.input), "the thief's input took effect");
 }

@@ -23,6 +23,10 @@ impl Options {
         quayside_operations::change::finish_earlier_change(&self.config)?;
         let config = Config::load(&self.config)?;
         bundles::check_holds_only_copies(&config)?;
+        // No fault of the file may hold up the shutting out of a key.
+        if self.replace.is_empty() {
+            config.check_ports_differ()?;
+        }
         keys::replace(&config, &self.replace)?;
         for part in &self.replace {
             println!("Each part shuts out the earlier keys of {part} once it has the new authority.pem.");

@@ -327,6 +327,39 @@ impl Config {
         })
     }
 
+    /// For whoever hands a file out. A machine that has such a file already still runs the parts that it can.
+    pub fn check_ports_differ(&self) -> Result<(), Misuse> {
+        let of_parts =
+            self.parts.iter().flat_map(|(part, Post { machine, inner, public, monitor, listen, .. })| {
+                let ports = [
+                    (Some(inner), &listen.inner),
+                    (public.as_ref(), &listen.public),
+                    (monitor.as_ref(), &listen.monitor),
+                ];
+                // A mapped port may name no host, and is told apart by its machine.
+                ports.into_iter().filter_map(move |(address, mapped)| {
+                    Some((
+                        format!("`{part}`"),
+                        mapped.as_ref().map(|_| *machine),
+                        mapped.as_ref().or(address)?,
+                    ))
+                })
+            });
+        let of_supervisors = self
+            .supervisors
+            .iter()
+            .map(|(it, address)| (format!("the supervisor of machine {}", it.0), None, address));
+        let mut taken = BTreeMap::new();
+        for (owner, machine, address) in of_parts.chain(of_supervisors) {
+            if let Some(other) = taken.insert((machine, address.to_ascii_lowercase()), owner.clone()) {
+                return Err(misuse!(
+                    "{other} and {owner} would both listen at {address}; give one another port"
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// A tick is final only when a sim node agrees with another, or with an archive, on another machine.
     fn validate_second_machine(&self) -> Result<(), String> {
         let steps = |part: &Address| matches!(part, Address::Sim(_) | Address::Archive(_));

@@ -164,8 +164,8 @@ mod tests {
         config.save().and_then(|()| keys::make_missing(&config)).unwrap();
         let (mut new, draft) = (config.clone(), Draft::beside(&config.path));
         new.lay_out_anew(Some(2), None).unwrap();
-        let (what, program, voters, longest_stop) = Default::default();
-        let change = Change { id: 1, what, switches: true, program, voters, longest_stop };
+        let (what, program, voters, longest_stop, epoch) = Default::default();
+        let change = Change { id: 1, what, switches: true, program, voters, longest_stop, epoch };
         draft
             .write(&change, &new, &toml::to_string(&new).unwrap(), &Originals::of(&new).unwrap(), false)
             .unwrap();

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use quayside_cluster::protocol::address::MachineId;
+use quayside_host::config::Epoch;
 use quayside_world::RULES_VERSION;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,9 @@ pub struct Change {
     /// With their supervisors' addresses.
     pub voters: BTreeMap<MachineId, String>,
     pub longest_stop: Duration,
+    /// That of the file which it brings.
+    #[serde(default)]
+    pub epoch: Epoch,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

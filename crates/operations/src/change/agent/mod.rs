@@ -64,6 +64,9 @@ impl Agent {
     pub fn recover(home: &Home, config: &Path) -> anyhow::Result<Option<PathBuf>> {
         let (mut ledger, staging) = (Ledger::load(home)?, Staging::of(home));
         warn_if_left(staging.sweep_beside());
+        while drop_if_overtaken(&mut ledger, home, config).inspect_err(warn_of_delay).is_err() {
+            thread::sleep(TRY_AGAIN_AFTER);
+        }
         match &ledger.open {
             Some(open) if open.ballot.outcome.is_some() => {
                 let switches = open.change.switches && open.ballot.outcome == Some(Outcome::Go);
@@ -202,12 +205,27 @@ impl Agent {
     }
 }
 
+/// A change has nothing to say of a later generation than its own, whose file or folders have been carried here since.
+fn drop_if_overtaken(ledger: &mut Ledger, home: &Home, config: &Path) -> anyhow::Result<()> {
+    let is_overtaken = |open: &&Entry| {
+        Config::load(config).and_then(|it| it.at_home(&home.0)).is_ok_and(|it| it.epoch > open.change.epoch)
+    };
+    if let Some(Entry { change, .. }) = ledger.open.as_ref().filter(is_overtaken) {
+        tracing::warn!(
+            "this machine now has a later generation, so it drops an unfinished change: {}",
+            change.what
+        );
+        ledger.amend(home, |it| it.open = None)?;
+    }
+    Ok(())
+}
+
 fn mark_halt(home: &Home) -> io::Result<()> {
     Files::real().write_from(&home.halt_marker(), 0, &[])
 }
 
 fn warn_of_delay(error: &anyhow::Error) {
-    tracing::warn!("the change has been decided, and waits until this machine's disk takes it: {error:#}");
+    tracing::warn!("a change cannot be ended until this machine's disk takes it: {error:#}");
 }
 
 /// Does to the files what the open change's outcome says. After a crash it is simply done again.

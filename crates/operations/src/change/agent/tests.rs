@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use quayside_cluster::protocol::lineage::{Lineage, StartId, WorldId};
-use quayside_host::config::{Ports, Size};
+use quayside_host::config::{Epoch, Ports, Size};
 use quayside_host::membership::Stamp;
 
 use super::*;
@@ -64,7 +64,15 @@ fn mark(home: &Home, mark: impl FnOnce(&mut Ballot)) {
 
 fn open(home: &Home) {
     let (what, program, longest_stop) = Default::default();
-    let change = Change { id: 1, what, switches: true, program, voters: BTreeMap::new(), longest_stop };
+    let change = Change {
+        id: 1,
+        what,
+        switches: true,
+        program,
+        voters: BTreeMap::new(),
+        longest_stop,
+        epoch: Epoch(5),
+    };
     let (ballot, keys) = (Ballot { is_needed: true, ..Ballot::default() }, home.0.join("keys"));
     let entry = Entry { change, ballot, keys, programs: None, halted: None, stop: None, is_measured: false };
     amend(home, |it| it.open = Some(entry))
@@ -160,4 +168,35 @@ fn a_change_that_the_disk_refuses_after_the_vote_ends_no_supervisor_and_is_made_
     agent.failed = None;
     assert!(matches!(agent.tend(&mut launcher).unwrap(), Turn::Refiled));
     assert!(!agent.is_changing() && launcher.config.capacity == Some(20));
+}
+
+#[test]
+fn an_unfinished_switch_is_dropped_once_a_later_generation_has_been_carried_to_its_machine() {
+    for (outcome, in_the_file, in_the_folders, is_dropped) in [
+        (None, 6, 0, true),
+        (Some(Outcome::Go), 6, 6, true),
+        (Some(Outcome::Go), 4, 6, true),
+        (None, 5, 0, false),
+    ] {
+        let (top, size) = (tempfile::tempdir().unwrap(), Size::for_this_computer(3, 100));
+        let home = Home(top.path().into());
+        furnish(&home, 1);
+        UNTIL_IT_IS_READY.iter().for_each(|(_, write)| write(&home));
+        mark(&home, |it| it.learn(outcome));
+
+        furnish(&home, 3);
+        let mut config = Config { epoch: Epoch(in_the_file), ..Config::new(home.config(), size.layout()) };
+        config.place(size, Ports::on_hosts(&["a", "b", "c"].map(String::from), 7000)).unwrap();
+        config.save().unwrap();
+        Config { epoch: Epoch(in_the_folders), ..config.clone() }
+            .moves()
+            .save(&home.disks().join("control-0"))
+            .unwrap();
+
+        Agent::recover(&home, &home.config()).unwrap();
+        assert_eq!(Ledger::load(&home).unwrap().open.is_none(), is_dropped);
+        assert_eq!(Staging::of(&home).0.0.exists(), !is_dropped);
+        assert_eq!(Stamp::lineage_in(&home.disks().join("control-0")).unwrap().generation, 3);
+        assert_eq!(Config::load(&home.config()).unwrap(), config);
+    }
 }

@@ -148,6 +148,7 @@ impl Conductor {
             program: build.sha256.clone(),
             voters: plan.voters().into_iter().map(|it| (it, plan.new.supervisors[&it].clone())).collect(),
             longest_stop: wish.longest_stop,
+            epoch: plan.new.epoch,
         };
         let conductor =
             Conductor { wish, text, resized, originals, token, lines, found, plan, change, _lock };

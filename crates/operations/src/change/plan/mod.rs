@@ -219,6 +219,7 @@ impl Plan {
 
     fn check(&self) -> Result<(), Misuse> {
         let Plan { old, new, .. } = self;
+        new.check_ports_differ()?;
         let homes = BTreeSet::from_iter(old.layout.archives().map(|it| self.homes[&it])).len();
         let left = BTreeSet::from_iter(self.archives_that_leave().iter().map(|it| self.homes[it])).len();
         let has_a_node = |it: &Config| it.parts.keys().any(|part| matches!(part, Address::Sim(_)));

@@ -281,3 +281,13 @@ fn new_inner_ports_take_a_switch_if_a_part_of_another_kind_would_look_for_them_t
         assert_eq!(plan.switches, switches, "{:?}", plan.differences);
     }
 }
+
+#[test]
+fn two_parts_on_one_port_are_refused_by_name() {
+    let refusal = try_plan(&cluster(2, 3), &[], |new| {
+        let copy = Post { public: Some("a:9000".into()), ..post(new, "gate-1").clone() };
+        new.parts.insert("gate-2".parse().unwrap(), copy);
+    });
+    let refusal = refusal.err().unwrap().to_string();
+    assert!(refusal.contains("`gate-1` and `gate-2` would both listen"), "{refusal}");
+}

@@ -228,3 +228,39 @@ impl Launcher {
         self.kill_all();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quayside_host::config::{Ports, Size};
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a gate has read a replica's key")]
+    fn a_part_cannot_read_the_keys_of_the_others_on_its_machine() {
+        let (top, size) = (tempfile::tempdir().unwrap(), Size::for_this_computer(3, 100));
+        let (home, program) = (Home(top.path().into()), top.path().join("reader"));
+        let mut config = Config::new(home.config(), size.layout());
+        config.place(size, Ports::local()).unwrap();
+        quayside_host::keys::make_missing(&config).unwrap();
+        // Another process writes it, as a file cannot be run while any child of this one has it open for writing.
+        let write = r#"printf '#!/bin/sh\ncat "%s"\n' "$1" >"$0" && chmod +x "$0""#;
+        let key = config.keys_folder().join("control-0.pem");
+        assert!(
+            std::process::Command::new("sh")
+                .args(["-c", write])
+                .args([&program, &key])
+                .status()
+                .unwrap()
+                .success()
+        );
+
+        let (mut launcher, gate) = (Launcher::new(&program, config, home), "gate-0".parse().unwrap());
+        launcher.start(gate).unwrap();
+        while launcher.reap().is_empty() {
+            sleep(Duration::from_millis(10));
+        }
+        let said = fs::read_to_string(launcher.home.log(gate)).unwrap();
+        assert!(!said.contains("PRIVATE KEY"), "a gate has read a replica's key");
+    }
+}

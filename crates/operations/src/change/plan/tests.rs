@@ -142,7 +142,8 @@ fn an_only_gate_takes_no_switch_if_it_is_left_alone_or_another_comes_first() {
     let old = cluster(1, 3);
     assert!(!plan(&old, &[], |new| post(new, "sim-0").monitor = Some("new:1".into())).switches);
     let with_another = plan(&old, &[], |new| {
-        let gate = Post { public: Some("new:1".into()), ..post(new, "gate-0").clone() };
+        let (inner, public, monitor) = ("new:2".into(), Some("new:1".into()), Some("new:3".into()));
+        let gate = Post { inner, public, monitor, ..post(new, "gate-0").clone() };
         new.parts.insert("gate-1".parse().unwrap(), gate);
         new.capacity = Some(9);
     });

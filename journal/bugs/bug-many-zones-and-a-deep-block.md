@@ -10,7 +10,7 @@
 
 **Fix.** A change that leaves over 1,000 zones, and more than there were, is refused. Outlines and long names count for more.
 
-**Not done.** To send and log the venue only when it changes, as the terrain is, would lift the limit. A world's first venue is not checked, as it is not for piles.
+**Not done.** To send and log the venue only when it changes, as the terrain is, would lift the limit. A world's first venue is not checked, as it is not for piles: `a_venues_zones_are_sent_to_a_part_only_when_they_change` is expected to fail.
 
 **Test.** `thousands_of_open_zones_may_stay_but_no_change_brings_them`.
 

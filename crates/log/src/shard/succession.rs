@@ -163,6 +163,40 @@ mod tests {
     use crate::encode;
 
     #[test]
+    fn a_shard_opens_ready_to_let_a_surfers_intent_lapse() {
+        use quayside_cluster::protocol::address::Group;
+        use quayside_world::{Body, Intent, Stance, Venue};
+        let (layout, mut legacy) =
+            (Layout { shards: 1, replicas: 3, directors: 3, archives: 3 }, crate::Legacy::default());
+        // The last has no account, as after a restore that has lost its inputs.
+        let bodies =
+            Vec::from_iter([(1, Stance::Walk), (2, Stance::Surf), (3, Stance::Surf)].map(|(id, stance)| {
+                Body::grown(BodyId(id), Default::default())
+                    .meaning(InputNumber(4), Intent::new(stance, 0, 99))
+                    .carried_on()
+            }));
+        bodies[..2].iter().for_each(|body| legacy.answered.doubt_through(body.id, InputNumber(4)));
+        let players = bodies.iter().map(|it| (it.id, quayside_wire::PlayerId(it.id.0.into()))).collect();
+        let genesis = crate::Genesis {
+            lineage: Default::default(),
+            full_checkpoint: crate::Genesis::full_checkpoint(
+                Tick(300),
+                Default::default(),
+                Venue::plaza(),
+                vec![bodies],
+            ),
+            link: Default::default(),
+            residents: crate::Residents { players, last_body: BodyId(3), ..Default::default() },
+            legacy,
+        };
+        let write = genesis.first_write(layout, Group::Shard(ShardId(0)), Default::default());
+        let mut shard = ShardRemains::starting_at(write.snapshot.as_ref()).unwrap();
+        shard.follow(&write.entries).unwrap();
+        let active = shard.state.accounts.iter().filter(|(_, account)| account.active);
+        assert_eq!(Vec::from_iter(active.map(|(body, _)| body.0)), [2, 3]);
+    }
+
+    #[test]
     fn generations_in_a_row_keep_a_minutes_answers_and_leave_room_for_the_next_minutes() {
         let layout = Layout { shards: 1, replicas: 3, directors: 3, archives: 3 };
         let (body, shard, late) = (BodyId(1), ShardId(0), Answer::Refused(Refusal::Late));

@@ -75,3 +75,25 @@ fn a_leader_asks_for_a_long_entrys_mark_in_the_turn_before_it_applies_that() {
     replica.wake(replica.next_wake(), &mut out);
     assert!(replica.unapplied.is_empty());
 }
+
+/// A world's first venue may have any number of them.
+#[test]
+#[should_panic(expected = "the zones were sent again")]
+fn a_venues_zones_are_sent_to_a_part_only_when_they_change() {
+    let mut rig = super::rig::Rig::small(1).with_players(1);
+    let mut venue = quayside_world::Venue::plaza();
+    let seat = quayside_world::Zone::open(venue.bounds());
+    venue.zones.extend((0..3000).map(|nth| (format!("seat {nth}"), seat.clone())));
+    rig.operate(Action::Venue(venue));
+    rig.run_for(ms(3000));
+    assert!(rig.witness.cluster_state().venue.zones.len() > 3000);
+    rig.witness.overheard = Some(Vec::new());
+    rig.run_for(ms(3000));
+    let states = rig.witness.overheard.iter().flatten().filter_map(|message| match message {
+        Message::ControlUpdate(update) => update.cluster_state.as_ref(),
+        _ => None,
+    });
+    let sizes = Vec::from_iter(states.map(|state| crate::to_bytes(state).len()));
+    assert!(!sizes.is_empty(), "no checkpoint was kept");
+    assert!(sizes.iter().all(|&bytes| bytes < 10_000), "the zones were sent again");
+}

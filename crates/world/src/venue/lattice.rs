@@ -30,8 +30,9 @@ pub struct Lattice {
     area: Bounds,
     outline: Arc<[Place]>,
     heights: Heights,
-    /// Where a centre may be.
+    /// Where a centre may be: in both.
     room: Bounds,
+    room_outline: Arc<[Place]>,
     columns: u32,
     rows: u32,
     ground: Arc<Ground>,
@@ -64,10 +65,11 @@ impl Lattice {
         let rows = (depth / ROW_PITCH_M).round().max(1.0);
         let columns = (JOINS_PER_SQUARE_METRE * width * depth / rows).ceil().max(1.0);
         let room = clamped(inset(area), inset(ground.bounds()));
+        let room_outline = inset_outline(&outline);
         let is_perch =
             |&place: &Place| matches!(ground.landing_within(heights, place, role), Some((_, Footing::Perch)));
         // A thin outline may miss every sample, but not the middle of its corners.
-        let mut inside = Vec::from_iter(samples(room).filter(|&place| encloses(&outline, place)));
+        let mut inside = Vec::from_iter(samples(room).filter(|&place| encloses(&room_outline, place)));
         inside.extend(middle_of(&outline).filter(|_| inside.is_empty()));
         let on_perches = inside.iter().copied().filter(is_perch).count() > inside.len() * 3 / 4;
         let perches = if on_perches { Perches::All } else { Perches::None };
@@ -76,6 +78,7 @@ impl Lattice {
             outline,
             heights,
             room,
+            room_outline,
             columns: columns as u32,
             rows: rows as u32,
             ground,
@@ -198,7 +201,7 @@ impl Lattice {
             self.along(Axis::X, column * 256 + row % 2 * 128 + east, u64::from(self.columns) * 256 - 128)?;
         let y = self.along(Axis::Y, row * 256 + north, (u64::from(self.rows) * 256 - 256).max(256))?;
         let place = Place { x, y };
-        (encloses(&self.outline, place) && self.elevation(place).is_some()).then_some(place)
+        (encloses(&self.room_outline, place) && self.elevation(place).is_some()).then_some(place)
     }
 
     /// The point `share / whole` of the way across the room. None if that is past the far side.
@@ -225,6 +228,22 @@ fn samples(rect: Bounds) -> impl Iterator<Item = Place> {
         rect.min.along(axis) + ((u64::from(rect.extent(axis)) * share) >> 32) as i32
     };
     (0..SAMPLES).map(sobol).map(move |[u, v]| Place { x: along(Axis::X, u), y: along(Axis::Y, v) })
+}
+
+/// Shrunk toward its middle until every edge has moved by a body's radius, but to no less than half its size.
+fn inset_outline(corners: &Arc<[Place]>) -> Arc<[Place]> {
+    let Some(middle) = middle_of(corners) else { return corners.clone() };
+    let from_middle = |it: &Place| [f64::from(it.x - middle.x), f64::from(it.y - middle.y)];
+    let distance = |(a, b)| {
+        let ([ax, ay], [bx, by]) = (from_middle(a), from_middle(b));
+        (ax * by - ay * bx).abs() / ((bx - ax) * (bx - ax) + (by - ay) * (by - ay)).sqrt()
+    };
+    let nearest_edge =
+        corners.iter().zip(corners.iter().cycle().skip(1)).map(distance).fold(f64::MAX, f64::min);
+    let scale = (1.0 - f64::from(MAX_RADIUS) / nearest_edge).max(0.5);
+    let shrunk =
+        |[x, y]: [f64; 2]| Place { x: middle.x + (x * scale) as i32, y: middle.y + (y * scale) as i32 };
+    corners.iter().map(from_middle).map(shrunk).collect()
 }
 
 fn middle_of(corners: &[Place]) -> Option<Place> {

@@ -21,6 +21,7 @@ We also went by the last seal, and gave up when that stood still for 3 s. On a s
 **Cost.** A stop takes about 3 s longer, and 10 s if the store is away.
 
 **What is left.** Machines that are stopped one after another, while a later one's gate still takes inputs, lose the majority with up to 3 s unstored. The last machine says so, and nothing is lost while `parts/` is kept.
+Nor can anything be stored once the archives have been stopped first. The expected failure is `the_store_has_all_that_was_confirmed_in_whichever_order_the_parts_are_stopped`.
 
 ## Bans, dismissals and keys
 

@@ -54,7 +54,7 @@ struct Versions {
 #[derive(Clone, Debug, PartialEq)]
 #[expect(clippy::large_enum_variant, reason = "it is read once")]
 pub enum Found {
-    /// The folder is new, or its stamp is damaged. Either way it will learn its world from the control group.
+    /// The folder is new, or its stamp is lost or damaged. Either way it will learn its world from the control group.
     Nothing,
     Stamp(Stamp),
     /// What is wrong with it, to follow its name in a sentence.
@@ -243,9 +243,14 @@ fn verified(text: &str) -> Option<&str> {
     text.split_once('\n').filter(|(json, sum)| sum.trim() == hash(json).to_string()).map(|(json, _)| json)
 }
 
+/// A folder of a later format may have lost its stamp. Its log then has a file `synced`, and its checkpoints another mark.
 fn unstamped(folder: &Path) -> Found {
     let mut paths = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
-    match paths.any(|path| path.ends_with("owner") || path.extension().is_some_and(|it| it == "checkpoint")) {
+    let is_of_the_first = |path: PathBuf| match path.extension().is_some_and(|it| it == "checkpoint") {
+        true => !std::fs::read(path).is_ok_and(|bytes| bytes.starts_with(b"QCK")),
+        false => path.ends_with("owner") && !folder.join("log/synced").exists(),
+    };
+    match paths.any(is_of_the_first) {
         true => Found::Outdated(differs(1, "older rules")),
         false => Found::Nothing,
     }

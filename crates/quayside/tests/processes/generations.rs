@@ -25,7 +25,7 @@ use crate::{PATIENCE, PROGRAM, quayside, take_turn, wait_until};
 
 /// Written by build 0b08bf4, whose `up` was stopped after 83 s while bots played. Three have left, six stand, and
 /// six walk. Both logs have been cut, and end 21 ticks after the last checkpoint.
-const OLD_WORLD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/world-0b08bf4.tar.zst");
+pub const OLD_WORLD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/world-0b08bf4.tar.zst");
 /// Each player, their body, and where that build's own replay has it in the last tick but one.
 const STANDING: [(u64, u32, f64, f64); 6] = [
     (1, 1, 42.407, 107.126),

@@ -4,7 +4,8 @@ use std::fs;
 use std::path::Path;
 
 use quayside_host::Config;
-use quayside_host::membership::Stamp;
+use quayside_host::config::Size;
+use quayside_host::membership::{Found, Stamp};
 use quayside_log::Residents;
 use quayside_operations::launcher::Signal;
 use quayside_store::archive::{History, Kind, Unpacked};
@@ -15,6 +16,7 @@ use serde_json::Value;
 use crate::generations::{succeed, unpack};
 use crate::operator::operate;
 use crate::released::unpacked;
+use crate::show::Show;
 use crate::up::Up;
 use crate::worlds::{archived, contents, copy};
 use crate::{quayside, take_turn, wait_until};
@@ -285,4 +287,31 @@ fn after_a_clean_stop_the_store_has_the_last_input_that_was_accepted() {
     up.stop(Signal::INT);
     let said = succeed(top.path(), "restore --store show/history --data new");
     assert!(summary(&said)["whole_through"].as_u64() >= Some(accepted.0), "{said}");
+}
+
+#[test]
+fn a_folder_that_has_lost_its_stamp_is_not_taken_for_one_of_the_first_format() {
+    let top = unpacked();
+    succeed(top.path(), "upgrade --data show");
+    unpack(crate::generations::OLD_WORLD, &top.path().join("first"));
+    for part in ["control-0", "shard0-1", "archive-2"] {
+        let folder = top.path().join("show/parts").join(part);
+        fs::remove_file(folder.join("world")).unwrap();
+        assert_eq!(Stamp::read(&folder).unwrap(), Found::Nothing, "{part}");
+        assert!(Stamp::is_of_first_format(&top.path().join("first/show/parts").join(part)), "{part}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the store lacks the last call")]
+fn the_store_has_all_that_was_confirmed_in_whichever_order_the_parts_are_stopped() {
+    let size = Size { nodes: 3, gates: 1, gate_threads: Some(2), shards: 1, machines: 3 };
+    let (mut show, config) = Show::without_a_crowd(size, &[]);
+    wait_until("history has begun", || archived(&config) > Tick::OPENING);
+    config.layout.archives().for_each(|archive| show.launcher.kill(archive));
+    let said = operate(&config, "ban 9").unwrap();
+    let tick = Tick(said.split(' ').nth(1).unwrap().parse().unwrap());
+    show.launcher.store_the_last_ticks(Signal::INT);
+    show.launcher.stop();
+    assert!(History::of(&config).unwrap().end().unwrap() >= tick, "the store lacks the last call");
 }

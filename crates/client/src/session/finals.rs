@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::{Finding, Frame, Missed, Seat, Up};
+use quayside_wire::{Finding, Frame, Missed, Seat, TICK, Up};
 use quayside_world::Tick;
 use serde::{Deserialize, Serialize};
 
@@ -19,19 +19,29 @@ const FRAME_EVERY: Duration = Duration::from_millis(33);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Finals {
     missed: Missed,
+    /// When the player first asked to join, until a final tick has come.
+    knocked: Option<Duration>,
     ask_from: Duration,
     /// When what was last asked for should have come.
     awaited_until: Duration,
 }
 
 impl Finals {
-    /// The player is to have every tick after this one.
-    pub fn after(newest: Tick) -> Finals {
-        Finals { missed: Missed::of(newest, 0), ask_from: NEVER, awaited_until: Duration::ZERO }
+    /// The player is to have every tick after this one, but for those that were final before they `knocked`. A body that
+    /// is taken over is far older than its session.
+    pub fn after(newest: Tick, knocked: Option<Duration>) -> Finals {
+        Finals { missed: Missed::of(newest, 0), knocked, ask_from: NEVER, awaited_until: Duration::ZERO }
     }
 
     /// Only a frame leads to a question, so a venue that has stopped is not asked over and over.
     pub fn on_frame(&mut self, now: Duration, frame: &Frame) {
+        if let Some(knocked) = self.knocked
+            && let Some(first) = frame.scenes().find(|scene| scene.is_final())
+        {
+            let since_then = now.saturating_sub(knocked).div_duration_f64(TICK).ceil() as u64;
+            self.missed.newest = self.missed.newest.max(first.tick - since_then - 1);
+            self.knocked = None;
+        }
         let newest = self.missed.newest;
         frame.scenes().filter(|scene| scene.is_final()).for_each(|scene| self.missed.receive(scene.tick));
         if self.missed.count() == 0 {
@@ -83,7 +93,7 @@ mod tests {
 
     #[test]
     fn a_denial_of_a_tick_that_has_come_as_final_is_not_believed() {
-        let mut finals = Finals::after(Tick(3));
+        let mut finals = Finals::after(Tick(3), None);
         finals.missed.receive(Tick(7));
         let vetted = [7, 8].map(|tick| finals.vet(Tick(tick), Finding::NotFinalYet));
         assert_eq!(vetted, [Finding::TryAgain, Finding::NotFinalYet]);

@@ -179,6 +179,8 @@ impl Inputs {
     /// The schedule has started again with this tick.
     pub fn outdate_from(&mut self, tick: Tick) {
         self.unanswered.iter_mut().for_each(|it| it.is_outdated |= it.input.tick >= tick);
+        // The old one's stamps hold no input back. One that still applies later undoes none with a higher number.
+        (self.present, self.last.tick) = (Tick(0), Tick(0));
     }
 
     /// Has the player's own gate sent a repeat of all that could still be in time.

@@ -50,13 +50,15 @@ pub use missed::Missed;
 pub use packet::{Envelope, HEADER_BYTES, MAX_BATCH, MAX_DATAGRAM, Seat, VERSION, envelopes};
 pub use profile::{BadProfile, MAX_LOOK_BYTES, MAX_NAME_BYTES, Profile, can_rewrite_a_screen};
 pub use queue::{HANG_UP_FROM, Standing, Stub};
-pub use stream::{CannotStream, MAX_SAMPLE_BYTES, Sample};
+pub use stream::{CannotStream, MAX_SAMPLE_BYTES, MAX_STREAMS, Sample};
 pub use ticket::{
     Area, BadKey, BadTicket, MAX_TICKET_BYTES, MAX_TICKET_KEYS, MayFind, NOT_BEFORE_LEEWAY, Ticket,
     TicketChecker, TicketIssuer, TicketKey,
 };
 pub use time::{FINAL_WITHIN, IDLE_AFTER, INPUT_WINDOW, KEPT_TICKS, MAX_LEAD_TICKS, Schedule, TICK, Time};
 pub use up::{MAX_INPUTS, PartnerState, Purpose, Roles, Stamped, Up};
-pub use venue::{PartName, VENUE_PART_BYTES, VenuePart, VenueRoot, describe_venue, read_venue, venue_tag};
+pub use venue::{
+    PartName, VENUE_PART_BYTES, VenuePart, VenueRoot, describe_venue, read_venue, read_venue_on, venue_tag,
+};
 pub use view::{RISES_PER_METRE, Record, STEPS_PER_METRE, Size, View};
 pub use who::{FOLLOWED_EVERY, MAX_FRIENDS, MAX_LOOKUPS, MAX_PERFORMERS, Person, WhoDown, WhoUp};

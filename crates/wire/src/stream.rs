@@ -11,6 +11,8 @@ use crate::{Malformed, Seat};
 
 /// Two of these fit a packet beside a large frame.
 pub const MAX_SAMPLE_BYTES: usize = 256;
+/// A gate sends a player fewer samples than this in a second, and so fewer streams.
+pub const MAX_STREAMS: usize = 1024;
 
 pub(crate) const STREAM_UP: u8 = 40;
 pub(crate) const STREAM_DOWN: u8 = 168;

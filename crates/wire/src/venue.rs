@@ -76,11 +76,18 @@ pub fn describe_venue(venue: &Venue) -> Vec<u8> {
 }
 
 pub fn read_venue(description: &[u8]) -> Result<Venue, Malformed> {
+    read_venue_on(description, &Terrain::default())
+}
+
+/// The same, but it shares `known` if that is its terrain. To read and index one takes up to half a second.
+pub fn read_venue_on(description: &[u8], known: &Terrain) -> Result<Venue, Malformed> {
     let mut from = Reader(description);
     let (_tag, length, size) = (from.get::<u32>()?, from.get::<u32>()?, from.get()?);
     let blocks = (0..from.get::<u32>()?).map(|_| block(&mut from)).collect::<Result<_, _>>()?;
     let zones = (0..from.get::<u32>()?).map(|_| zone(&mut from)).collect::<Result<_, _>>()?;
-    let terrain = Terrain::from_bytes(from.bytes(length as usize)?.to_vec());
+    let bytes = from.bytes(length as usize)?;
+    let terrain =
+        if bytes == known.bytes() { Ok(known.clone()) } else { Terrain::from_bytes(bytes.to_vec()) };
     let terrain = terrain.map_err(|_| Malformed("a venue's terrain is not sound"))?;
     let mut venue = Venue { size, zones, blocks, terrain };
     if !from.0.is_empty() {

@@ -68,8 +68,15 @@ impl Questions {
         }
     }
 
-    pub fn write_venue(&mut self, now: Duration, again_at: Duration, seat: Seat, out: &mut Vec<u8>) {
-        if let Some(name) = self.venue().and_then(|fetch| fetch.ask(now, again_at)) {
+    pub fn write_venue(
+        &mut self,
+        now: Duration,
+        again_at: Duration,
+        is_hidden: bool,
+        seat: Seat,
+        out: &mut Vec<u8>,
+    ) {
+        if let Some(name) = self.venue().and_then(|fetch| fetch.ask(now, again_at, is_hidden)) {
             Up::AskVenue { name }.encode(seat, out);
         }
     }

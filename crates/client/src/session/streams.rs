@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::{CannotStream, Frame, MAX_PERFORMERS, Sample, Seat, Ticket, Up};
+use quayside_wire::{CannotStream, Frame, MAX_STREAMS, Sample, Seat, Ticket, Up};
 use quayside_world::{Body, BodyId, PlayerRole, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -29,8 +29,7 @@ impl Session {
         CannotStream::check_size(bytes)?;
         // One who waits for a new ticket keeps their body, and has no gate meanwhile, as when they change gate.
         let is_renewing = matches!(self.wish, Wish::StayOut) && self.expects_renewals();
-        let is_allowed =
-            (self.is_playing() || is_renewing) && self.is_performer && self.has_a_performers_ticket();
+        let is_allowed = (self.is_playing() || is_renewing) && self.is_performer();
         let known = (self.body().filter(|_| is_allowed), self.schedule(), self.venue_time(now));
         let (Some(body), Some(schedule), Some(time)) = known else { return Err(CannotStream::NotAllowed) };
         let (streams, present) = (self.streams.get_or_insert_default(), schedule.tick_at(time));
@@ -38,6 +37,11 @@ impl Session {
         let due = now + schedule.start_of(tick).since(time);
         streams.own = Some((Sample { body, tick, bytes: bytes.into() }, due));
         Ok(())
+    }
+
+    /// Whether the body is a performer's, and the present ticket too.
+    pub fn is_performer(&self) -> bool {
+        self.is_performer && self.has_a_performers_ticket()
     }
 
     pub(super) fn has_a_performers_ticket(&self) -> bool {
@@ -73,7 +77,7 @@ impl Streams {
             return;
         }
         self.heard.retain(|it| it.0 != body);
-        self.heard.drain(..self.heard.len().saturating_sub(2 * MAX_PERFORMERS));
+        self.heard.drain(..self.heard.len().saturating_sub(MAX_STREAMS));
         self.heard.push((body, tick, now));
         tell(Event::Sample(sample));
     }

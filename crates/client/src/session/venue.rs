@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use quayside_wire::{PartName, Terms, VENUE_PART_BYTES, VenuePart, VenueRoot, read_venue, venue_tag};
-use quayside_world::Venue;
+use quayside_wire::{PartName, Terms, VENUE_PART_BYTES, VenuePart, VenueRoot, read_venue_on, venue_tag};
+use quayside_world::{Terrain, Venue};
 use serde::{Deserialize, Serialize};
 
 use super::NEVER;
@@ -14,6 +14,8 @@ use super::NEVER;
 const MOST_PARTS: usize = (32 << 20) / VENUE_PART_BYTES;
 /// About 110 kbit/s, however far the player is. A gate has no room for parts that are asked for all at once.
 const ASK_EVERY: Duration = Duration::from_millis(60);
+/// About 14 kbit/s, for a player who draws nothing.
+const HIDDEN_ASKS_EVERY: Duration = Duration::from_millis(600);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct VenueFetch {
@@ -24,6 +26,7 @@ pub struct VenueFetch {
     parts: BTreeMap<PartName, Vec<u8>>,
     /// The tag of the last venue that came whole.
     told: Option<u32>,
+    terrain: Terrain,
     due: Duration,
 }
 
@@ -54,7 +57,7 @@ impl VenueFetch {
     }
 
     /// The part to ask for now, if any.
-    pub fn ask(&mut self, now: Duration, again_at: Duration) -> Option<PartName> {
+    pub fn ask(&mut self, now: Duration, again_at: Duration, is_hidden: bool) -> Option<PartName> {
         if self.due() > now {
             return None;
         }
@@ -64,7 +67,7 @@ impl VenueFetch {
         };
         let (name, _) = layer.missing.pop_front()?;
         layer.missing.push_back((name, again_at));
-        self.due = now + ASK_EVERY;
+        self.due = now + if is_hidden { HIDDEN_ASKS_EVERY } else { ASK_EVERY };
         Some(name)
     }
 
@@ -106,7 +109,10 @@ impl VenueFetch {
             layer.depth -= 1;
         }
         self.parts.retain(|name, _| layer.named.contains(name));
-        let venue = read_venue(&layer.bytes).ok().filter(|_| venue_tag(&layer.bytes) == layer.tag)?;
+        let venue = read_venue_on(&layer.bytes, &self.terrain)
+            .ok()
+            .filter(|_| venue_tag(&layer.bytes) == layer.tag)?;
+        self.terrain = venue.terrain.clone();
         (self.told.replace(layer.tag) != Some(layer.tag)).then_some(venue)
     }
 }
@@ -114,7 +120,7 @@ impl VenueFetch {
 #[cfg(test)]
 mod tests {
     use quayside_wire::describe_venue;
-    use quayside_world::Place;
+    use quayside_world::{Footing, Place, Slab};
 
     use super::*;
 
@@ -145,6 +151,26 @@ mod tests {
     }
 
     #[test]
+    fn a_change_to_the_venue_does_not_read_its_terrain_again() {
+        let corners = [(0.0, 0.0), (4.0, 0.0), (0.0, 4.0)].map(|(x, y)| Place::from_metres(x, y)).into();
+        let slab = Slab { corners, height: 100, slope: [0; 2], footing: Footing::Floor, underside: 0 };
+        let (mut fetch, terrain) = (VenueFetch::default(), Terrain::new(&[slab], 0).unwrap());
+        let [first, second] = [1, 2].map(|version| {
+            let bytes = &describe_venue(&Venue { terrain: terrain.clone(), ..hall(20.0 * version as f64) });
+            fetch.on_root(VenueRoot { version, tag: venue_tag(bytes), depth: 0, bytes }).unwrap()
+        });
+        assert!(first.terrain == terrain && std::ptr::eq(first.terrain.slabs(), second.terrain.slabs()));
+    }
+
+    #[test]
+    fn a_player_who_draws_nothing_fetches_the_venue_at_under_15_kbit_a_second() {
+        let (mut fetch, bytes) = (VenueFetch::default(), Vec::from_iter((1..100).flat_map(u64::to_le_bytes)));
+        fetch.on_root(VenueRoot { version: 1, tag: 0, depth: 1, bytes: &bytes });
+        let asked = (0..12_000).filter_map(|ms| fetch.ask(Duration::from_millis(ms), NEVER, true)).count();
+        assert!((1..12 * 15_000 / 8).contains(&(asked * VENUE_PART_BYTES)), "{asked}");
+    }
+
+    #[test]
     fn at_a_gate_that_lacks_the_version_begun_only_what_differs_is_fetched() {
         let (mut fetch, description) = (VenueFetch::default(), describe_venue(&hall(30.0)));
         let ((start, end), tag) = (description.split_at(16), venue_tag(&description));
@@ -152,7 +178,7 @@ mod tests {
         fetch.on_root(VenueRoot { version: 1, tag: 0, depth: 1, bytes: &old });
         fetch.on_part(VenuePart { name: PartName(2), bytes: end });
         fetch.on_root(VenueRoot { version: 2, tag, depth: 1, bytes: &new });
-        assert_eq!(fetch.ask(Duration::ZERO, NEVER), Some(PartName(3)));
+        assert_eq!(fetch.ask(Duration::ZERO, NEVER, false), Some(PartName(3)));
         assert_eq!(fetch.on_part(VenuePart { name: PartName(3), bytes: start }), Some(hall(30.0)));
     }
 }

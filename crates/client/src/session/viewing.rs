@@ -112,6 +112,10 @@ impl Viewing {
         self.budget_kbit < *Watch::BUDGETS_KBIT.end()
     }
 
+    pub fn is_hidden(&self) -> bool {
+        self.budget_kbit == Watch::HIDDEN
+    }
+
     pub fn loses_few(&self) -> bool {
         self.losses < FEW_LOSSES
     }

@@ -106,6 +106,7 @@ impl Viewer {
     pub fn with_ticket(rig: &mut Rig, player: u32, ticket: &str, line: Line) -> Viewer {
         let mut session = Session::new(ticket, SessionId(0));
         session.watch_crowd(CrowdWish::Decode);
+        session.ask_for_the_past();
         let (seen, in_flight, lost_last, line_free) = Default::default();
         let (random, next_input) = (Rng::with_seed(player.into()), rig.now);
         let mut viewer = Viewer {

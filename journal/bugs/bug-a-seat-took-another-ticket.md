@@ -13,6 +13,7 @@
 
 **Fix.** [The gate numbers each reservation, and the last ticket holds](../a-seat-and-its-ticket.md). A client now also shows a performer's ticket that replaces a fan's.
 An ended seat's age begins again only while the log has answered none of its inputs, and only a seat with a checked ticket keeps a connection open.
+A second independent test kept one by showing the banned ticket every 2 s, in a resume or on a new seat. So a connection now ends 60 s after a ban was told on it, unless another player uses it.
 
 **Tests.** All of `gate`'s `tests::seats`. With seats matched by attempt again, the tests of V1 and V2 fail, and so does the seeded one.
 On real processes all 216 of V1's forged tickets are refused. V2's packet is no longer welcomed at all, and a plain resume after it ends with the performer's ticket.

@@ -29,6 +29,8 @@ const ENDING_KEPT: u8 = 10;
 const IDLE_SECONDS: u8 = IDLE_AFTER.as_secs() as u8;
 /// One that may be owed answers does so until a connection with no other seat would be closed.
 pub const RETIRED_KEPT: u8 = ENDING_KEPT + IDLE_SECONDS + 1;
+/// For so many seconds a banned player may ask for their last answers: as long as the log keeps those.
+const BANNED_KEPT: u8 = 60;
 
 /// A gate's connections, their seats and their players. Only this type seats or unseats a player, so a seat that is
 /// in always has its player.
@@ -54,9 +56,27 @@ struct Connection {
     meter: ConnectionMeter,
     /// For how many seconds it has had no seat that has shown a good ticket.
     vacant: u8,
+    /// A player who was told here that they are banned, and for how many seconds nobody else has used it since.
+    banned: Option<(PlayerId, u8)>,
 }
 
 impl Connection {
+    /// Counts a second. A banned player's ticket is still good, so each new hello would otherwise keep the connection.
+    fn outstays_a_ban(&mut self) -> bool {
+        let player_of = |it: &SeatEntry| it.pass.as_ref().map(|pass| pass.player);
+        let is_told =
+            |it: &&SeatEntry| matches!(it.state, SeatState::Ended(Ending::Closed(Reason::Banned, _)));
+        let told = || self.seats.values().filter(is_told).find_map(player_of).map(|player| (player, 0));
+        let Some((player, seconds)) = self.banned.or_else(told) else { return false };
+        let is_used = self.seats.values().any(|it| match it.state {
+            SeatState::In(_) | SeatState::StandingBy => true,
+            SeatState::Waiting => player_of(it).is_some_and(|other| other != player),
+            SeatState::Ended(_) => false,
+        });
+        self.banned = (!is_used).then_some((player, seconds + 1));
+        !is_used && seconds >= BANNED_KEPT
+    }
+
     fn bodies(&self) -> impl Iterator<Item = BodyId> {
         self.seats
             .values()
@@ -66,8 +86,13 @@ impl Connection {
 
 impl Connections {
     pub fn opened(&mut self, outlet: Outlet) {
-        let open =
-            Connection { outlet, seats: FxHashMap::default(), meter: ConnectionMeter::default(), vacant: 0 };
+        let open = Connection {
+            outlet,
+            seats: FxHashMap::default(),
+            meter: ConnectionMeter::default(),
+            vacant: 0,
+            banned: None,
+        };
         self.closed(outlet.connection);
         self.by_id.insert(outlet.connection, open);
     }
@@ -428,7 +453,7 @@ impl Connections {
                 it.pass.is_none() || (matches!(it.state, SeatState::Ended(_)) && it.age > ENDING_KEPT)
             };
             open.vacant = if open.seats.values().all(is_over) { open.vacant + 1 } else { 0 };
-            vacant.extend((open.vacant > IDLE_SECONDS).then_some(connection));
+            vacant.extend((open.outstays_a_ban() || open.vacant > IDLE_SECONDS).then_some(connection));
         }
         for connection in vacant {
             self.hang_up(connection, Reason::Idle, "nobody has said hello on this connection for 30 seconds");

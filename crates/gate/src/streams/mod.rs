@@ -41,7 +41,7 @@ pub struct Streams {
     places: Vec<Option<OnAir>>,
     round: u8,
     allowance: Allowance,
-    /// The last stream to be given some of that. The next is first in the next round.
+    /// The last stream to be given some of that while others had to wait. The next is first in the next round.
     last_served: Option<BodyId>,
     last_turn: Time,
     /// The last gap between turns that no sample may outlast.
@@ -132,7 +132,7 @@ impl Streams {
         let mut streams = Vec::from_iter(&mut self.by_body);
         let first = streams.partition_point(|(body, _)| Some(**body) <= self.last_served);
         streams.rotate_left(first);
-        let mut message = Vec::new();
+        let (mut message, mut served) = (Vec::new(), self.last_served);
         for (&body, Stream { newest: (_, came), waiting }) in streams {
             waiting.take_if(|_| now > *came + LATE_AFTER);
             // It may run into debt, or short samples would keep a long one out.
@@ -145,8 +145,13 @@ impl Streams {
                 Down::Sample(sample.borrowed()).encode(Seat(0), &mut message);
                 self.allowance.spend(now, message.len());
                 *place = Some(OnAir { sample, message_bytes: message.len(), came: *came, round: self.round });
-                self.last_served = Some(body);
+                served = Some(body);
             }
+        }
+        // One who had to wait stays first. Otherwise streams that keep a beat would leave the same one over each time, and
+        // that would be on air only in rounds in which a narrow line has no frame.
+        if self.by_body.values().any(|it| it.waiting.is_some()) {
+            self.last_served = served;
         }
         while self.places.pop_if(|place| place.is_none()).is_some() {}
     }

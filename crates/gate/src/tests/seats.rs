@@ -143,6 +143,23 @@ fn a_banned_player_cannot_keep_a_connection_by_talking() {
 }
 
 #[test]
+fn a_banned_player_cannot_keep_a_connection_by_showing_their_ticket() {
+    for stands_by in [false, true] {
+        let (mut rig, ticket) = (venue(), &super::rig::ticket(3));
+        rig.admit([3]);
+        rig.impose(3, Sanction::Banned(rig.tick()));
+        for nth in 1..=33 {
+            rig.run(ms(2000));
+            match stands_by {
+                true => rig.say(3, Seat(nth as u16), Up::StandBy { ticket }),
+                false => rig.say(3, Seat(0), hello(nth + 1, 0, RESUME, ticket)),
+            }
+        }
+        assert_eq!(rig.closes, [(ConnectionId(3), Reason::Idle)], "{stands_by}");
+    }
+}
+
+#[test]
 fn a_newcomers_partner_does_not_end_a_session_that_the_log_has_yet_to_hear_of() {
     let mut rig = venue();
     rig.open(1);

@@ -104,6 +104,15 @@ fn any_number_of_performers_may_stream_and_they_take_turns() {
 }
 
 #[test]
+fn a_player_on_a_low_budget_gets_every_one_of_many_streams_that_keep_a_beat() {
+    for performers in [17, 18, 33] {
+        let counts = counts_by_body(&audience_of(performers, (8, 2), &[140])[0]);
+        let (least, most) = (*counts.iter().min().unwrap(), *counts.iter().max().unwrap());
+        assert!(counts.len() == performers as usize && 2 * least >= most, "{counts:?}");
+    }
+}
+
+#[test]
 fn a_sample_that_has_waited_through_a_stall_of_either_gate_is_dropped() {
     for (waited, count) in [(ms(100), 1), (ms(600), 0)] {
         let mut rig = concert(2);

@@ -33,6 +33,8 @@ const TOP_SPEED: f32 = 8.9;
 const TELEPORTED: f32 = 16.0;
 /// The whole crowd is played this much faster or slower while its delay changes.
 const SLEW: f64 = 0.1;
+/// Frames or scenes come more often than this, in ticks. A longer step of the clock is a new schedule's, and took no time.
+const LONGEST_STEP: f64 = 3.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
@@ -88,6 +90,8 @@ pub struct LiveView {
     far: Drawing,
     /// When the last picture was drawn, and by how many ticks its whole crowd was behind.
     last: Option<(f64, f64)>,
+    /// The tick at which it was last given or asked for anything, and how many have really passed since the last picture.
+    witnessed: (f64, f64),
     picture: Picture,
     earlier: Picture,
 }
@@ -119,8 +123,10 @@ impl LiveView {
         self.floors = Some(Arc::new(Floors::new(venue)));
     }
 
-    /// The player has joined with this body, or as a spectator. One who has only resumed keeps theirs.
+    /// The player has joined with this body, or as a spectator. One who has only resumed keeps theirs. It may be another
+    /// world, whose ticks are lower.
     pub fn set_body(&mut self, body: BodyId) {
+        self.forget();
         self.own = (body != NO_BODY).then(|| Own::new(body));
     }
 
@@ -149,6 +155,7 @@ impl LiveView {
     /// Takes a scene. They may come twice, and in any order.
     pub fn see(&mut self, now: f64, tick: Tick, tier: Tier, views: impl IntoIterator<Item = (View, Size)>) {
         let views = Vec::from_iter(views);
+        self.witness(now);
         self.near.see(now, tick, tier, &views, self.floors.as_deref());
         if let Some((own, floors)) = self.own.as_mut().zip(self.floors.as_ref()) {
             own.see(floors.ground(), tick, tier, &views);
@@ -165,7 +172,8 @@ impl LiveView {
     pub fn draw(&mut self, Moment { tick: now, crowd_delay, since_beat }: Moment) -> &[DrawnBody] {
         let wanted = crowd_delay.as_secs_f64() * f64::from(TICKS);
         let (before, delay) = self.last.unwrap_or((now, wanted));
-        let ticks = (now - before).max(0.0);
+        self.witness(now);
+        let ticks = (now - before).max(0.0).min(std::mem::take(&mut self.witnessed.1));
         let delay = delay + (wanted - delay).min(ticks * SLEW).max(-ticks * SLEW);
         self.last = Some((now, delay));
         let seconds = ticks as f32 / TICKS;
@@ -196,6 +204,12 @@ impl LiveView {
             follow(&mut bodies[start..], &earlier.bodies[earlier.slices[nth].clone()], seconds);
         }
         bodies
+    }
+
+    fn witness(&mut self, now: f64) {
+        let (before, passed) = self.witnessed;
+        let step = (now - before).max(0.0);
+        self.witnessed = (now, passed + if step > LONGEST_STEP { 1.0 } else { step });
     }
 
     /// As they were last drawn.

@@ -25,6 +25,8 @@ const MOST_LEAD: f64 = 12.0;
 /// A correction fades by 1/e in so many seconds, but never faster than so many metres a second.
 const FADE_SECONDS: f32 = 0.15;
 const FASTEST_FADE: f32 = 2.9;
+/// A rollback moves a body by less than it can go in so many ticks. Only a steward moves it further.
+const ROLLED_BACK: u64 = 9;
 /// A view's rounding, along the ground.
 const ROUNDING: i32 = units(1.0 / 256.0);
 /// A body that is shown further than this above or below its prediction is not in a jump of its own.
@@ -99,7 +101,11 @@ impl Own {
         };
         if self.past.as_ref().is_none_or(|past| tick > past.newest()) {
             let freedom = freedom(view, others);
+            let is_moved = self.past.as_ref().is_some_and(|past| past.cannot_reach(tick, view));
             self.correct(ground, |own| own.learn(ground, (tick, last_input), (view, size), freedom));
+            if is_moved {
+                self.error = [0.0; 3];
+            }
         }
     }
 
@@ -222,6 +228,12 @@ impl Own {
 impl Past {
     fn newest(&self) -> Tick {
         Tick(self.base.0.0.saturating_add(self.pushes.len() as u64))
+    }
+
+    fn cannot_reach(&self, tick: Tick, view: View) -> bool {
+        let [east, north, _] = between(self.shown.0.metres(), view.metres());
+        let ticks = tick.since(self.newest()).saturating_add(ROLLED_BACK);
+        square([east, north, 0.0]).sqrt() > ticks as f32 * metres(MAX_MOVE) as f32
     }
 
     /// That of the `nth` tick after the base's, from 0, or a guess at it.

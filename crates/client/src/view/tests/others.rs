@@ -153,3 +153,22 @@ fn a_far_body_stands_on_its_floor_though_its_height_comes_rounded() {
     view.add(far(91, [5.0, 5.0, 3.0]));
     assert!((view.draw(at(100))[0].metres[2] - 3.3).abs() < 0.001);
 }
+
+#[test]
+fn nobody_jumps_when_a_new_schedule_moves_the_tick_on() {
+    let mut view = LiveView::default();
+    view.see(100.0, Tick(100), Tier::Others, [shown(1, 0)]);
+    let mut drawn = vec![view.draw(at(100))[0].metres[0]];
+    view.see(250.0, Tick(230), Tier::Others, [shown(1, 5 * 128)]);
+    drawn.extend((280..330).map(|tick| view.draw(at(tick))[0].metres[0]));
+    assert!(drawn.windows(2).all(|it| it[1] - it[0] < 1.0) && drawn[50] > 4.9, "{drawn:?}");
+}
+
+#[test]
+fn a_player_who_joins_a_younger_world_sees_nobody_of_the_last() {
+    let mut view = LiveView::default();
+    view.see(900.0, Tick(900), Tier::Others, [shown(1, 0), shown(2, 0)]);
+    view.set_body(BodyId(3));
+    view.see(100.0, Tick(100), Tier::Others, [shown(1, 128)]);
+    assert_eq!(Vec::from_iter(view.draw(at(100)).iter().map(|it| (it.id.0, it.metres[0]))), [(1, 1.0)]);
+}

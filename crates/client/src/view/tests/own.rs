@@ -140,11 +140,13 @@ fn a_runner_never_jumps_when_their_gate_fails_and_ends_where_the_venue_has_them(
 
 #[test]
 fn a_body_that_a_steward_moves_far_is_there_at_once() {
-    let mut rig = alone(150, 60);
-    rig.relocate(Body::arrive(ME, Place::from_metres(30.0, 5.0)));
-    let drawn = places(&mut rig, 60);
-    assert_eq!(steps(&drawn).iter().filter(|&&step| step > 0.01).count(), 1);
-    assert!(distance(drawn[59].1, [30.0, 5.0, 0.0]) < 0.01);
+    for [x, y] in [[30.0, 5.0], [16.0, 5.0], [4.0, 13.0]] {
+        let mut rig = alone(150, 60);
+        rig.relocate(Body::arrive(ME, Place::from_metres(x.into(), y.into())));
+        let drawn = places(&mut rig, 60);
+        assert_eq!(steps(&drawn).iter().filter(|&&step| step > 0.01).count(), 1);
+        assert!(distance(drawn[59].1, [x, y, 0.0]) < 0.01);
+    }
 }
 
 #[test]

@@ -139,7 +139,7 @@ namespace Quayside
             fixed (Sample* into = &sample) return Native.quayside_sample(handle, body, into) == Status.Ok;
         }
 
-        /// <summary>Answers <see cref="EventKind.Renew"/>.</summary>
+        /// <summary>Answers <see cref="EventKind.Renew"/>. It may also be called unasked.</summary>
         public Status Renew(string[] gates, string ticket, string[] certificates = null)
         {
             fixed (byte* g = Utf8(gates), c = Utf8(certificates), t = Utf8(ticket))

@@ -17,6 +17,8 @@ namespace Quayside
         Left, TurnedAway, Ended, Panicked, CueMoved,
         /// <summary>Its Number is the place in the queue. Its Lasts is a guess of the wait in seconds, or 0.</summary>
         Queued,
+        /// <summary>The game has left thousands of cues unread, and Number of the oldest that are over have been dropped.</summary>
+        CuesMissed,
     }
 
     public enum Layer : byte { Own, Near, Far }
@@ -41,7 +43,11 @@ namespace Quayside
     /// <summary>What the player wants to be sent.</summary>
     public struct Viewing
     {
+        /// <summary>The budget for while nothing is drawn: only the player's own body is sent.</summary>
+        public const ushort Hidden = 65535;
+
         public float CameraX, CameraY;
+        /// <summary>From 100 to 300, or <see cref="Hidden"/>. 0 is 300.</summary>
         public ushort BudgetKbit;
         byte wholeCrowd, hasCamera;
 

@@ -6,6 +6,9 @@
 #include <stdbool.h>
 #include <stdint.h>
 
+// As a `budget_kbit`, what other libraries call a budget of 0: only the player's own body is sent, in about 30 kbit/s.
+#define QuaysideBUDGET_HIDDEN 65535
+
 enum QuaysideStatus
 #if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
   : uint32_t
@@ -69,6 +72,8 @@ enum QuaysideEventKind
   QUAYSIDE_EVENT_KIND_CUE_MOVED,
   // The player has place `number` in the queue. `lasts` is a guess of the wait in seconds, or 0 if there is none.
   QUAYSIDE_EVENT_KIND_QUEUED,
+  // The game has left thousands of cues unread, and `number` of the oldest that are over have been dropped.
+  QUAYSIDE_EVENT_KIND_CUES_MISSED,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -219,7 +224,7 @@ typedef struct QuaysideBoard {
 typedef struct QuaysideViewing {
   float camera_x;
   float camera_y;
-  // The most to be sent in any second, from 100 to 300. 0 is 300.
+  // The most to be sent in any second, from 100 to 300. 0 is 300. While nothing is drawn, ask for `QuaysideBUDGET_HIDDEN`.
   uint16_t budget_kbit;
   // Not 0 for every body in the venue, and not only the nearest few hundred.
   uint8_t whole_crowd;
@@ -338,7 +343,7 @@ QuaysideStatus quayside_sample(struct QuaysideClient *client,
                                uint32_t body,
                                struct QuaysideSample *sample);
 
-// Answers `QUAYSIDE_EVENT_KIND_RENEW`.
+// Answers `QUAYSIDE_EVENT_KIND_RENEW`. It may also be called unasked, with or without `renews`.
 QuaysideStatus quayside_renew(struct QuaysideClient *client, const struct QuaysideAdmission *admission);
 
 // Takes the body out of the venue, once every input has its answer. It ends in `QUAYSIDE_EVENT_KIND_LEFT`.

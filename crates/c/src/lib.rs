@@ -148,7 +148,7 @@ pub extern "C" fn quayside_board(
 #[unsafe(no_mangle)]
 pub extern "C" fn quayside_view(client: Option<&mut Handle>, viewing: Option<&Viewing>) -> Status {
     let is_sound = |it: &&Viewing| {
-        (it.budget_kbit == 0 || Watch::BUDGETS_KBIT.contains(&it.budget_kbit))
+        ([0, BUDGET_HIDDEN].contains(&it.budget_kbit) || Watch::BUDGETS_KBIT.contains(&it.budget_kbit))
             && (it.camera_x + it.camera_y).is_finite()
     };
     guard(client, |client| Some(client.command(Command::View(*viewing.filter(is_sound)?))))
@@ -213,7 +213,7 @@ pub unsafe extern "C" fn quayside_stream(
 ) -> Status {
     guard(client, |client| {
         let is_sound =
-            client.is_performer && !bytes.is_null() && (1..=MAX_SAMPLE_BYTES).contains(&(length as usize));
+            client.is_performer() && !bytes.is_null() && (1..=MAX_SAMPLE_BYTES).contains(&(length as usize));
         let copy = || unsafe { std::slice::from_raw_parts(bytes, length as usize) }.to_vec();
         is_sound.then(|| client.request(Command::Stream(copy())))
     })
@@ -233,7 +233,7 @@ pub extern "C" fn quayside_sample(
     })
 }
 
-/// Answers `QUAYSIDE_EVENT_KIND_RENEW`.
+/// Answers `QUAYSIDE_EVENT_KIND_RENEW`. It may also be called unasked, with or without `renews`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn quayside_renew(
     client: Option<&mut Handle>,

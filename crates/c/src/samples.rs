@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use quayside_wire::{MAX_PERFORMERS, MAX_SAMPLE_BYTES};
+use quayside_wire::{MAX_SAMPLE_BYTES, MAX_STREAMS};
 use quayside_world::BodyId;
 
 use crate::types::Sample;
@@ -16,8 +16,8 @@ pub struct Samples(Vec<(quayside_wire::Sample, Instant)>);
 
 impl Samples {
     pub fn hear(&mut self, now: Instant, sample: quayside_wire::Sample) {
-        self.0.retain(|(it, _)| it.body != sample.body);
-        self.0.drain(..self.0.len().saturating_sub(2 * MAX_PERFORMERS));
+        self.0.retain(|(it, came)| it.body != sample.body && now < *came + SILENT_AFTER);
+        self.0.drain(..self.0.len().saturating_sub(MAX_STREAMS));
         self.0.push((sample, now));
     }
 
@@ -31,5 +31,19 @@ impl Samples {
         let mut bytes = [0; MAX_SAMPLE_BYTES];
         bytes[..it.bytes.len()].copy_from_slice(&it.bytes);
         Some(Sample { tick: it.tick.0, body: body.0, length: it.bytes.len() as u32, bytes })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_stream_of_the_last_second_has_its_sample() {
+        let (mut samples, now) = (Samples::default(), Instant::now());
+        for body in (1..=300).map(BodyId) {
+            samples.hear(now, quayside_wire::Sample { body, tick: Default::default(), bytes: [7].into() });
+        }
+        assert!((1..=300).all(|body| samples.of(BodyId(body)).is_some()));
     }
 }

@@ -5,6 +5,7 @@ use std::f32::consts::TAU;
 use std::ffi::c_char;
 
 use quayside_client::{self as client, DrawnBody};
+use quayside_wire::Watch;
 use quayside_world as world;
 
 const STEPS_PER_RADIAN: f32 = 256.0 / TAU;
@@ -85,7 +86,7 @@ pub(crate) fn metres(units: i32) -> f32 {
 pub struct Viewing {
     pub camera_x: f32,
     pub camera_y: f32,
-    /// The most to be sent in any second, from 100 to 300. 0 is 300.
+    /// The most to be sent in any second, from 100 to 300. 0 is 300. While nothing is drawn, ask for `QuaysideBUDGET_HIDDEN`.
     pub budget_kbit: u16,
     // The whole crowd gains every body of 40,000, within about 40 cm at p99, for about 120 kbit/s. It is off
     // because it takes all of the budget that is left, and a client that draws nothing has no use for it.
@@ -263,6 +264,8 @@ pub enum EventKind {
     CueMoved,
     /// The player has place `number` in the queue. `lasts` is a guess of the wait in seconds, or 0 if there is none.
     Queued,
+    /// The game has left thousands of cues unread, and `number` of the oldest that are over have been dropped.
+    CuesMissed,
 }
 
 /// Its kind says which fields it uses. The rest are zero. It holds no pointer, so it can be kept.
@@ -369,6 +372,19 @@ mod tests {
             let intent = Intent { heading: 0.0, facing: 0.0, pace: 0.0, stance, jump: 0, shove: 0, emote: 0 };
             let sent = intent.packed().map(|intent| intent.stance() as u8);
             assert!(sent.map_or(stance > 2, |sent| sent == stance), "{stance}");
+        }
+    }
+}
+
+/// As a `budget_kbit`, what other libraries call a budget of 0: only the player's own body is sent, in about 30 kbit/s.
+pub const BUDGET_HIDDEN: u16 = 65535;
+
+impl Viewing {
+    pub(crate) fn budget(&self) -> u16 {
+        match self.budget_kbit {
+            0 => *Watch::BUDGETS_KBIT.end(),
+            BUDGET_HIDDEN => Watch::HIDDEN,
+            kbit => kbit,
         }
     }
 }

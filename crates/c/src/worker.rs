@@ -9,7 +9,7 @@ use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use quayside_client::{Admission, Backlog, Client, Error, Floors, Update, Waiting};
-use quayside_wire::{Answer, Cue, CueDraft, LoginId, Person, PlayerId, Refusal, Watch};
+use quayside_wire::{Answer, Cue, CueDraft, LoginId, Person, PlayerId, Refusal};
 use quayside_world::{BodyId, Intent, Place, TICKS_PER_SECOND, Tick};
 use tokio::sync::{Notify, mpsc::Receiver};
 use tokio::time::{Instant as TimerInstant, sleep_until};
@@ -37,6 +37,8 @@ pub enum Command {
     Follow(Vec<PlayerId>),
     Stream(Vec<u8>),
     View(Viewing),
+    /// One that was not asked for.
+    Renew(Admission),
     Leave,
     Panic,
 }
@@ -49,9 +51,12 @@ impl Command {
             | Command::Cue(request, _)
             | Command::Who(request, _)
             | Command::NumberOf(request, _) => Some(request),
-            Command::Follow(_) | Command::Stream(_) | Command::View(_) | Command::Leave | Command::Panic => {
-                None
-            }
+            Command::Follow(_)
+            | Command::Stream(_)
+            | Command::View(_)
+            | Command::Renew(_)
+            | Command::Leave
+            | Command::Panic => None,
         }
     }
 }
@@ -83,6 +88,10 @@ pub struct Buffer {
 #[derive(Default)]
 pub struct Shared {
     pub has_joined: AtomicBool,
+    /// By the first ticket, until the player is in.
+    pub is_performer: AtomicBool,
+    /// The game has been asked for an admission, and has yet to give one.
+    pub awaits_renewal: AtomicBool,
     /// How many events the game has still to take, but for the last.
     pub unread: AtomicIsize,
     /// Held only to swap.
@@ -188,6 +197,7 @@ impl Worker {
             () = keep_latest(commands, &mut early) => None,
         };
         let Some(mut client) = client else { return Ok(()) };
+        self.shared.is_performer.store(client.is_performer(), Ordering::Relaxed);
         self.shared.has_joined.store(true, Ordering::Release);
         for command in early {
             match command {
@@ -232,6 +242,7 @@ impl Worker {
         let renew = renewals.map(|answers| {
             let ask = move || {
                 let events = events.upgrade()?;
+                shared.awaits_renewal.store(true, Ordering::Relaxed);
                 if shared.has_room() {
                     shared.tell(&events, Event::new(EventKind::Renew));
                 }
@@ -276,14 +287,14 @@ impl Worker {
             Command::View(viewing) => {
                 let camera = Place::from_metres(viewing.camera_x.into(), viewing.camera_y.into());
                 client.set_camera((viewing.has_camera != 0).then_some(camera));
-                let budget = Some(viewing.budget_kbit).filter(|&kbit| kbit != 0);
-                let wish = (budget.unwrap_or(*Watch::BUDGETS_KBIT.end()), viewing.whole_crowd != 0);
+                let wish = (viewing.budget(), viewing.whole_crowd != 0);
                 // A camera moves in every frame, and rides with other packets. These two are sent at once.
                 if self.wish.replace(wish) != Some(wish) {
                     client.set_budget(wish.0).expect("`quayside_view` has checked it");
                     client.watch_crowd(wish.1);
                 }
             }
+            Command::Renew(admission) => client.renew(admission).expect("a thread can be started"),
             Command::Panic => panic!("quayside_inject_panic was called"),
             Command::Leave => unreachable!("it takes the client"),
         }
@@ -317,9 +328,11 @@ impl Worker {
             }
             Update::Venue(_) | Update::Grid { .. } => {}
             Update::Sample(sample) => self.samples.hear(Instant::now(), sample),
-            Update::Reconnecting | Update::Cue(_) | Update::CueMoved(_) | Update::Following(_) => {
-                self.news.push(update)
-            }
+            Update::Reconnecting
+            | Update::Cue(_)
+            | Update::CueMoved(_)
+            | Update::CuesMissed(_)
+            | Update::Following(_) => self.news.push(update),
         }
     }
 
@@ -340,6 +353,7 @@ impl Worker {
             Update::Reconnecting => self.tell(Event::new(EventKind::Reconnecting)),
             Update::Cue(cue) => self.tell_cue(EventKind::Cue, cue),
             Update::CueMoved(cue) => self.tell_cue(EventKind::CueMoved, cue),
+            Update::CuesMissed(number) => self.tell(Event { number, ..Event::new(EventKind::CuesMissed) }),
             Update::Following(friends) => friends.into_iter().for_each(|(PlayerId(number), body)| {
                 self.tell(Event { number, body: body.unwrap_or_default().0, ..Event::new(EventKind::Friend) })
             }),
@@ -369,6 +383,7 @@ impl Worker {
         self.drawn.blocks.extend(self.drawn.floors.iter().flat_map(|it| &it.venue().blocks).map(Block::from));
         self.samples.copy_into(now, &mut self.drawn.samples);
         self.drawn.board = client.board();
+        self.shared.is_performer.store(client.is_performer(), Ordering::Relaxed);
         (self.drawn.clock, self.drawn.is_new) = (self.clock, true);
         std::mem::swap(&mut self.drawn, &mut self.shared.waiting.lock().expect("a swap cannot panic"));
         TimerInstant::now() + REDRAW_AFTER
@@ -457,6 +472,12 @@ mod tests {
     }
 
     #[test]
+    fn a_game_can_ask_for_nothing_but_its_own_body_and_one_that_names_no_budget_gets_all() {
+        let budget = |budget_kbit| Viewing { budget_kbit, ..Viewing::default() }.budget();
+        assert_eq!([crate::BUDGET_HIDDEN, 0, 150].map(budget), [0, 300, 150]);
+    }
+
+    #[test]
     fn a_leave_before_any_gate_is_reached_ends_the_join() {
         let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         for queues in [false, true] {
@@ -481,13 +502,17 @@ mod tests {
             worker.news.push(Update::Cue(Cue { number, by: None, says: CueDraft::default() }));
             worker.pass_news_on();
         }
-        let mut numbers = Vec::new();
+        let (mut numbers, mut missed) = (Vec::new(), 0);
         while let Ok(event) = events.try_recv() {
-            numbers.push(event.number);
+            match event.kind {
+                EventKind::CuesMissed => missed += event.number,
+                _ => numbers.push(event.number),
+            }
             shared.unread.fetch_sub(1, Ordering::Relaxed);
             worker.pass_news_on();
         }
         assert!(numbers.len() < 6_000 && numbers.is_sorted(), "{}", numbers.len());
         assert_eq!(numbers.last(), Some(&20_000));
+        assert_eq!(numbers.len() as u64 + missed, 20_000);
     }
 }

@@ -93,6 +93,9 @@ impl QuaysideClient {
     /// The world was restored or upgraded, and this cue starts later than it did.
     #[signal]
     fn cue_moved(cue: VarDictionary);
+    /// The game has left thousands of cues unread, and so many of the oldest that are over have been dropped.
+    #[signal]
+    fn cues_missed(count: i64);
     /// The session is over, after `leave`.
     #[signal]
     fn left();
@@ -130,7 +133,7 @@ impl QuaysideClient {
     }
 
     /// Asks for every body, or only the nearest. With a finite `camera` the crowd is finest there, and not around
-    /// the player. It may be called in every frame.
+    /// the player. It may be called in every frame. While nothing is drawn, ask for a budget of 0.
     #[func]
     fn watch(
         &mut self,
@@ -138,10 +141,10 @@ impl QuaysideClient {
         #[opt(default = Vector3::INF)] camera: Vector3,
         #[opt(default = 300)] budget_kbit: i64,
     ) -> bool {
-        self.call("`budget_kbit` is from 100 to 300.", |it| {
+        self.call("`budget_kbit` is from 100 to 300, or 0.", |it| {
             let has_camera = camera.is_finite();
             let [camera_x, camera_y, _] = space::to_venue(if has_camera { camera } else { Vector3::ZERO });
-            let budget_kbit = number("budget_kbit", budget_kbit)?;
+            let budget_kbit = if budget_kbit == 0 { quayside_c::BUDGET_HIDDEN } else { number("budget_kbit", budget_kbit)? };
             let (whole_crowd, has_camera) = (whole_crowd.into(), has_camera.into());
             let viewing = Viewing { camera_x, camera_y, budget_kbit, whole_crowd, has_camera };
             Ok(quayside_view(it.handle(), Some(&viewing)))
@@ -328,6 +331,7 @@ impl QuaysideClient {
             EventKind::Friend => signals.friend().emit(number, body),
             EventKind::Cue => signals.cue().emit(&cue()),
             EventKind::CueMoved => signals.cue_moved().emit(&cue()),
+            EventKind::CuesMissed => signals.cues_missed().emit(number),
             EventKind::Left => signals.left().emit(),
             EventKind::TurnedAway => signals.turned_away().emit(&text, number),
             EventKind::Ended | EventKind::Panicked => signals.ended().emit(&text),

@@ -17,7 +17,7 @@ const MOST_CUES: usize = 4_096;
 const MOST_TO_COME: usize = 512;
 
 /// A caller who falls behind misses the oldest of the kinds that keep coming. Those never push out a rarer one.
-/// Of cues they miss only those that are over, and only once thousands are waiting.
+/// Of cues they miss only those that are over, and only once thousands are waiting, and they are told how many.
 #[derive(Default)]
 pub struct Backlog {
     updates: VecDeque<Update>,
@@ -25,12 +25,16 @@ pub struct Backlog {
     present: Tick,
     /// The cues that have been taken and may still hold: until when, by topic.
     held: HashMap<Arc<str>, Tick>,
+    /// How many cues have been dropped since that was last told.
+    missed: u64,
 }
 
 impl Backlog {
     pub fn push(&mut self, update: Update) {
-        if let Update::Scene { tick, .. } = update {
-            self.present = tick;
+        match update {
+            Update::Scene { tick, .. } => self.present = tick,
+            Update::CuesMissed(count) => return self.missed += count,
+            _ => {}
         }
         let is_alike = |other: &Update| discriminant(other) == discriminant(&update);
         if draft_of(&update).is_some() {
@@ -44,6 +48,9 @@ impl Backlog {
     }
 
     pub fn pop(&mut self) -> Option<Update> {
+        if self.missed > 0 {
+            return Some(Update::CuesMissed(std::mem::take(&mut self.missed)));
+        }
         let update = self.updates.pop_front()?;
         if let Some(cue) = draft_of(&update).filter(|cue| cue.lasts > 0) {
             self.held.retain(|_, until| *until > self.present);
@@ -87,6 +94,7 @@ impl Backlog {
         ranks.sort_unstable();
         let mut is_kept = vec![true; self.updates.len()];
         ranks[..MOST_CUES / 2].iter().for_each(|&(_, at)| is_kept[at] = false);
+        self.missed += (MOST_CUES / 2) as u64;
         let mut is_kept = is_kept.into_iter();
         self.updates.retain(|_| is_kept.next() == Some(true));
     }
@@ -123,7 +131,11 @@ mod tests {
             backlog.set_present(Tick(tick));
             backlog.push(cue(&format!("moment {tick}"), tick + 60, 0));
         }
+        let Some(Update::CuesMissed(missed)) = backlog.pop() else {
+            panic!("nothing says that cues were dropped")
+        };
         let left = Vec::from_iter(std::iter::from_fn(|| backlog.pop()));
+        assert_eq!(missed + left.len() as u64, 5 + 19_990);
         assert!(left.len() <= MOST_CUES, "{}", left.len());
         assert_eq!(left[..3], needed);
         assert!(!left.contains(&replaced) || left.contains(&ending));
@@ -134,6 +146,7 @@ mod tests {
         let (mut backlog, song) = (Backlog::default(), cue("song", 1, u32::MAX));
         backlog.push(song.clone());
         (10..20_000).for_each(|tick| backlog.push(cue("lights", tick, u32::MAX)));
+        assert!(matches!(backlog.pop(), Some(Update::CuesMissed(_))));
         assert_eq!(backlog.pop(), Some(song));
     }
 

@@ -60,10 +60,12 @@ pub enum Update {
         first: u16,
         cells: Vec<Cell>,
     },
-    /// Each comes once. A caller who leaves thousands unread misses the oldest that are over. [`Client::start_of`] says when its tick starts.
+    /// Each comes once. [`Client::start_of`] says when its tick starts.
     Cue(Cue),
     /// The world has been restored or upgraded, and the cue of this number has a later tick than it had.
     CueMoved(Cue),
+    /// The caller has left thousands of cues unread, and so many of the oldest that are over have been dropped.
+    CuesMissed(u64),
     /// Of a performer's stream. Each is of a later tick than that body's last, and any may be missing.
     Sample(Sample),
     /// Each friend with their body, if they are in the venue.
@@ -192,6 +194,7 @@ impl Client {
             is_renewing: false,
             ending: None,
             viewer: Default::default(),
+            offered: None,
             login: renew.map(Login::start).transpose()?,
         }));
 
@@ -396,6 +399,21 @@ impl Client {
         let login = Login::start(Box::new(renew))?;
         lock(&self.shared).login = Some(login);
         Ok(())
+    }
+
+    /// Has the client go on with this admission, whether or not it has asked for one.
+    pub fn renew(&self, admission: Admission) -> io::Result<()> {
+        let shared = self.shared.clone();
+        let offer = move || {
+            let routes = resolve(&admission.gates);
+            lock(&shared).offered = Some((routes, admission));
+        };
+        thread::Builder::new().name("quayside-names".into()).spawn(offer).map(drop)
+    }
+
+    /// Whether the body is a performer's, and the present ticket too.
+    pub fn is_performer(&self) -> bool {
+        lock(&self.shared).session.is_performer()
     }
 
     /// Takes the body out of the venue, once every input has its answer. Fails as [`Error::Unreachable`] after 90 s with no reply.

@@ -34,6 +34,7 @@ test("friends are followed by id or by number, also before they come, and the la
   seven.follow(["007", "zoë@example.com", "7"]);
   const { friends } = await seven.next("following");
   expect(friends.map((it) => it.body)).toEqual([bond.body, 0, seven.body]);
+  expect(friends[2]!.player).toBe((await bond.who(seven.body!))!.player);
 
   const hasCome = seven.next("following", (it) => it.friends[1]!.body !== 0);
   const zoe = await enter(ticketFor("zoë@example.com"));

@@ -7,10 +7,11 @@ use quayside_client::{
     Cloakroom, ConnectionAction, CrowdWish, CuesHad, Event, Platform, QueuePlace, Session,
 };
 use quayside_wire::{CueDraft, PlayerId, Seat, SessionId};
-use quayside_world::{BodyId, Intent, Place, Tick};
+use quayside_world::{BodyId, Intent, Place, Terrain, Tick};
 
 use crate::down::{self, tagged};
 use crate::js::{FromJs, Js, ToJs, object};
+use crate::venue::OnItsTerrain;
 use crate::{exports, objects, show};
 
 /// A gate answers five questions about exact state a second.
@@ -20,6 +21,8 @@ struct Player {
     session: Session,
     /// Of the last board that was told.
     board: Tick,
+    /// Of the last venue that was told. It may be 100,000 objects, so it crosses only once.
+    terrain: Option<Terrain>,
     /// Questions that wait for the session to have room, and when it may be given the next.
     exact: VecDeque<(Tick, BodyId)>,
     exact_due: Duration,
@@ -68,12 +71,19 @@ impl Player {
         if options.get("wholeCrowd") {
             session.watch_crowd(CrowdWish::Decode);
         }
-        Player { session, board: Tick(0), exact: VecDeque::new(), exact_due: Duration::ZERO }
+        Player { session, board: Tick(0), terrain: None, exact: VecDeque::new(), exact_due: Duration::ZERO }
     }
 
     fn receive(&mut self, now: Duration, from: Role, packet: &[u8]) -> Js {
         let (session, events) = (&mut self.session, Js::empty_list());
-        let tell: &mut dyn FnMut(Event) = &mut |event| tell(events, &event);
+        let tell: &mut dyn FnMut(Event) = &mut |event| match &event {
+            Event::Venue(venue)
+                if self.terrain.replace(venue.terrain.clone()).as_ref() == Some(&venue.terrain) =>
+            {
+                events.push(tagged!("venueChanged", venue: OnItsTerrain(venue)))
+            }
+            _ => tell(events, &event),
+        };
         // What cannot be read counts as lost. A gate that sends only such is left for being silent.
         _ = match from {
             Role::Present => session.receive(now, packet, tell),

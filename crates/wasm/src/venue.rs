@@ -31,13 +31,24 @@ impl ToJs for Bounds {
 
 impl ToJs for Venue {
     fn to_js(&self) -> Js {
-        let has_storeys = self.blocks.iter().any(|it| it.underside != 0)
-            || self.zones.values().any(|it| it.heights != Heights::ALL);
-        let blocks = self.blocks.iter().map(|it| {
+        let rest = OnItsTerrain(self);
+        object! { rest; terrain: self.terrain }
+    }
+}
+
+/// All but the terrain, for one who has that.
+pub struct OnItsTerrain<'a>(pub &'a Venue);
+
+impl ToJs for OnItsTerrain<'_> {
+    fn to_js(&self) -> Js {
+        let Venue { size, blocks, zones, .. } = self.0;
+        let has_storeys =
+            blocks.iter().any(|it| it.underside != 0) || zones.values().any(|it| it.heights != Heights::ALL);
+        let blocks = blocks.iter().map(|it| {
             object! { rect: it.rect, height: metres(it.height), underside: has_storeys.then(|| metres(it.underside)) }
         });
-        let zones = self.zones.iter().map(|(name, zone)| object! { zone; name: Js::text(name) });
-        object! { size: self.size, blocks: Js::list(blocks), zones: Js::list(zones), terrain: self.terrain }
+        let zones = zones.iter().map(|(name, zone)| object! { zone; name: Js::text(name) });
+        object! { size: size, blocks: Js::list(blocks), zones: Js::list(zones) }
     }
 }
 

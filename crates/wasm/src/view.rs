@@ -71,6 +71,10 @@ exports! {
 exports! {
     impl Easel;
     fn view_set_venue(it, venue: Venue) { it.view.set_venue(&venue) }
+    fn view_change_venue(it, venue: Venue) {
+        let terrain = it.view.floors().map(|it| it.venue().terrain.clone()).unwrap_or_default();
+        it.view.set_venue(&Venue { terrain, ..venue })
+    }
     fn view_set_body(it, body: BodyId) { it.view.set_body(body) }
     fn view_forget(it) { it.view.forget() }
     fn view_act(it, now: f64, input: Stamped) { it.view.act(now, input) }

@@ -34,17 +34,11 @@ export function playerId(id: string): string {
   throw new RangeError("A player's id is text of 1 to 255 bytes, and a player's number has 64 bits.");
 }
 
-/**
- * Text is an id. It is given back, to be looked up, unless it is sure to be its own number: those that are made from ids
- * have 20 digits and begin with 173. A `number` above 2^53 has already been rounded to another player's.
- */
+/** Text is an id, which is given back to be looked up. A `number` above 2^53 has already been rounded to another player's. */
 export function playerNumberOrId(value: bigint | number | string): bigint | string {
-  const isExact =
-    typeof value === "string"
-      ? /^(0|[1-9]\d{0,19})$/.test(value) && !/^173\d{17}$/.test(value)
-      : typeof value === "bigint" || Number.isSafeInteger(value);
-  if (isExact && BigInt(value) === BigInt.asUintN(64, BigInt(value))) return BigInt(value);
   if (typeof value === "string") return playerId(value);
+  const isExact = typeof value === "bigint" || Number.isSafeInteger(value);
+  if (isExact && BigInt(value) === BigInt.asUintN(64, BigInt(value))) return BigInt(value);
   throw new RangeError(
     `A player's number has 64 bits, and cannot be "${value}". Give a large one as a bigint.`,
   );

@@ -57,7 +57,7 @@ export interface Options {
 }
 
 export type Update =
-  | Exclude<Event, { kind: "seated" | "move" | "ended" }>
+  | Exclude<Event, { kind: "seated" | "move" | "ended" | "venueChanged" }>
   /** The client has closed by itself. It is `Unreachable` if no gate has confirmed a leave. */
   | { kind: "ended"; reason: Reason | "Unreachable"; why: string }
   | { kind: "connected"; body: number; cluster: string; resumed: boolean; gate: string; transport: Transport }
@@ -586,6 +586,8 @@ export class Client {
 
   #handle(event: Event): void {
     if (this.#closedBy || event.kind === "move") return;
+    if (event.kind === "venueChanged")
+      return this.#handle({ kind: "venue", venue: { ...event.venue, terrain: this.#venue!.venue.terrain } });
     if (event.kind === "crowd") this.crowd.add(event.showing);
     if (event.kind === "venue") this.#venue = event;
     if (event.kind === "seated" || event.kind === "turnedAway" || event.kind === "queued") {
@@ -598,7 +600,7 @@ export class Client {
       this.#asksForBodyUntil = Infinity;
       if (!event.resumed) this.#abandonInputs();
       if (!this.#followsAnother && this.#session.call("session_recalls_cues"))
-        [this.#followsAnother, this.#untoldCues] = [true, []];
+        [this.#followsAnother, this.#untoldCues] = [true, this.#hasToldCues ? undefined : []];
       const { gate, transport } = this.#board.calls.present!;
       return this.#publish({
         ...event,

@@ -29,6 +29,8 @@ export type Event =
   | { kind: "crowd"; showing: Showing }
   | ({ kind: "exact"; tick: number; body: number } & Finding)
   | { kind: "venue"; venue: Venue }
+  /** On the same terrain as the last. */
+  | { kind: "venueChanged"; venue: Omit<Venue, "terrain"> }
   /** Five times a second, while the show has rules of its own. Each is of a later tick than the last. */
   | { kind: "board"; board: Board }
   /** Each comes once, in order of number, and nearly always ahead of its tick. A latecomer gets those that hold. */

@@ -22,6 +22,8 @@ const COLUMNS = ["body", "position", "facing", "pose", "size", "layer"] as const
 /** Each `now` is a tick with its fraction. `LiveView` in crates/client explains each call. */
 interface ViewCalls {
   view_set_venue(venue: Venue): void;
+  /** It keeps the terrain that it has. */
+  view_change_venue(venue: Venue): void;
   view_set_body(body: number): void;
   view_forget(): void;
   view_act(now: number, input: Input): void;
@@ -75,9 +77,7 @@ export class LiveView {
         if (update.answer === "Accepted" || update.answer === "TooOldToTell") return;
         return core.call("view_take_back", update.number);
       case "venue":
-        core.call("view_set_venue", update.venue);
-        this.venue = update.venue;
-        return;
+        return this.#setVenue(update.venue);
       case "connected":
         if (update.resumed && update.body === this.#own) return;
         return core.call("view_set_body", (this.#own = update.body));
@@ -122,6 +122,15 @@ export class LiveView {
     const [east, north, up] = [x, y, z].map((it) => finite("A place", it));
     const names = this.#core.call("view_zones_at", east!, north!, up!);
     return this.venue?.zones.filter((zone) => names.includes(zone.name)) ?? [];
+  }
+
+  /** A terrain may take seconds to pack and index, and does not change during a show. */
+  #setVenue(venue: Venue): void {
+    const { terrain } = venue;
+    if (terrain.tag !== 0 && terrain.tag === this.venue?.terrain.tag)
+      this.#core.call("view_change_venue", { ...venue, terrain: { ...terrain, slabs: [] } });
+    else this.#core.call("view_set_venue", venue);
+    this.venue = venue;
   }
 
   #see(scene: Section, now: number): void {

@@ -82,8 +82,12 @@ test("a song holds though the ending that it replaced, for the same tick, is for
 async function whileTheVenueWaits(cuesHad?: Uint8Array, cluster = 1) {
   const gates = new Gates(20);
   const client = await joined(Object.assign(gates, { cluster }, cuesHad && { cuesHad }));
+  return { client, give: giver(client, gates), gates };
+}
+
+function giver(client: Client, gates: Gates) {
   let number = 0;
-  const give = async (topic: string, ahead: number, lasts: number) => {
+  return async (topic: string, ahead: number, lasts: number) => {
     const cue = message(160, [
       ...[number, ++number, number].flatMap((it) => unsigned(8, it)),
       ...[unsigned(4, 0), unsigned(8, Math.floor(client.tick()!) + ahead), unsigned(4, lasts)].flat(),
@@ -92,7 +96,6 @@ async function whileTheVenueWaits(cuesHad?: Uint8Array, cluster = 1) {
     gates.after = () => cue;
     await pass(100);
   };
-  return { client, give, gates };
 }
 
 test("each who subscribes while the venue waits is told the cues that only the clock has passed", async () => {
@@ -151,6 +154,24 @@ test("a new client after a restore tells the last one's cues as moved, without b
   client.subscribe((it) => "cue" in it && told.push(`${it.kind} ${it.cue.topic}`));
   await pass(100);
   expect(told).toEqual(["cueMoved song", "cue jump"]);
+});
+
+test("a later subscriber is told no cue that has ended, though the client follows another", async () => {
+  const first = await whileTheVenueWaits();
+  await first.give("song", -10, UNTIL_REPLACED);
+  first.client.close();
+
+  const [gates, told] = [new Gates(20), [] as string[]];
+  const client = new Client(ADMISSION, { dial: gates.dial, cuesHad: first.client.cuesHad() });
+  client.subscribe(() => {});
+  await pass(1_000);
+  const give = giver(client, gates);
+  // These gates show no tick, so only tick 0 has passed.
+  await give("jump", -Math.floor(client.tick()!), 0);
+  await give("news", -10, UNTIL_REPLACED);
+  client.subscribe((it) => it.kind === "cue" && told.push(it.cue.topic));
+  await pass(100);
+  expect(told).toEqual(["news"]);
 });
 
 test("what is no record of cues is refused", () => {

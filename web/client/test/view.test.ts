@@ -36,6 +36,20 @@ function inTheHall(): LiveView {
   return view;
 }
 
+test("a change to the venue does not read its terrain again, and keeps its floors", () => {
+  const corners: Venue["size"][] = [
+    [0, 0],
+    [8, 0],
+    [0, 8],
+  ];
+  const slabs: Venue["terrain"]["slabs"] = [{ footing: "floor", height: 1, slope: [0, 0], corners }];
+  const [view, terrain] = [new LiveView(), { tag: 5, scenery: undefined, slabs }];
+  view.hear({ kind: "venue", venue: { ...HALL, terrain } }, 0);
+  Object.defineProperty(slabs[0], "corners", { get: () => expect.unreachable() });
+  view.hear({ kind: "venue", venue: { ...HALL, terrain, blocks: [{ rect: [20, 0, 22, 2], height: 2 }] } }, 0);
+  expect([view.floorUnder(1, 1), view.floorUnder(21, 1)]).toEqual([1, 2]);
+});
+
 const own = (view: LiveView) => [...view.position.subarray(0, 3)] as [number, number, number];
 
 test("at 150 ms each way a client's step and jump show in the next frame, and a late view knows of a key that is held", async () => {

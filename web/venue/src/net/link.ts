@@ -1,4 +1,5 @@
 import { type Admission, TICKS_PER_SECOND, type Wish } from "quayside-client";
+import { keepCuesHad, takeCuesHad } from "./cues-had.js";
 import { type FromWorker, sharedNow, type Timing, type ToWorker } from "./messages.js";
 import { Refusal } from "./visit.js";
 
@@ -6,7 +7,8 @@ const ASK_AGAIN_AFTER_MS = 2_000;
 /** The whole crowd takes up to 13 s to come back, so a glance at another tab keeps it. */
 const HIDDEN_AFTER_MS = 10_000;
 
-export type News = Exclude<FromWorker, Timing | { kind: "needsAdmission" }> | { kind: "noTicket" };
+export type News =
+  Exclude<FromWorker, Timing | { kind: "needsAdmission" | "cuesHad" }> | { kind: "noTicket" };
 
 /** The page's end of the worker that holds the client. */
 export class Link {
@@ -15,15 +17,17 @@ export class Link {
   readonly #subscribers: ((news: News) => void)[] = [];
 
   constructor(admit: () => Promise<Admission>, delayMs: number) {
+    const cuesHad = takeCuesHad();
     const ask = async () => {
       const admission = await admit().catch((why) => (why instanceof Refusal ? why : undefined));
       if (admission instanceof Refusal) this.#publish({ kind: "refused", why: admission.message });
-      else if (admission) this.#send({ kind: "admit", admission, delayMs });
+      else if (admission) this.#send({ kind: "admit", admission, delayMs, ...(cuesHad && { cuesHad }) });
       return admission !== undefined;
     };
     this.#worker.onmessage = ({ data }: MessageEvent<FromWorker>) => {
       if (data.kind === "timing") this.timing = data;
       else if (data.kind === "needsAdmission") void ask();
+      else if (data.kind === "cuesHad") keepCuesHad(data.bytes);
       else this.#publish(data);
     };
     this.#followVisibility();

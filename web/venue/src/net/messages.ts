@@ -1,7 +1,7 @@
 import type { Admission, CueDraft, Update, Wish } from "quayside-client";
 
 export type ToWorker =
-  | { kind: "admit"; admission: Admission; delayMs: number }
+  | { kind: "admit"; admission: Admission; delayMs: number; cuesHad?: Uint8Array }
   | { kind: "act"; wish: Wish }
   | { kind: "say"; word: number }
   | { kind: "who"; body: number }
@@ -21,6 +21,7 @@ export interface Timing {
 export type FromWorker =
   | Update
   | Timing
+  | { kind: "cuesHad"; bytes: Uint8Array }
   | { kind: "gaveUp" }
   | { kind: "leaving" }
   | { kind: "refused"; why: string }

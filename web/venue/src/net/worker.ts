@@ -3,6 +3,8 @@
 import { type Admission, Client, type Dial, dial, QuaysideError } from "quayside-client";
 import type { FromWorker, ToWorker } from "./messages.js";
 
+type Entry = Extract<ToWorker, { kind: "admit" }>;
+
 const TIMING_EVERY_MS = 250;
 let client: Client | undefined;
 let hasGivenUp = false;
@@ -14,7 +16,7 @@ const tell = (message: FromWorker) => postMessage(message);
 onmessage = ({ data }: MessageEvent<ToWorker>) => {
   switch (data.kind) {
     case "admit":
-      return client ? onRenewal(data.admission) : hasGivenUp || tryToEnter(data.admission, data.delayMs);
+      return client ? onRenewal(data.admission) : hasGivenUp || tryToEnter(data);
     case "act":
       return client?.isSpectator || client?.act(data.wish).catch(expectSetback);
     case "say":
@@ -40,24 +42,27 @@ onmessage = ({ data }: MessageEvent<ToWorker>) => {
 };
 
 /** No client can be made where WebAssembly is turned off, or from what is no admission. */
-function tryToEnter(admission: Admission, delayMs: number): void {
+function tryToEnter(entry: Entry): void {
   try {
-    enter(admission, delayMs);
+    enter(entry);
   } catch (error) {
     tell({ kind: "refused", why: (error as Error).message });
   }
 }
 
-function enter(admission: Admission, delayMs: number): void {
+function enter({ admission, delayMs, cuesHad }: Entry): void {
   client = new Client(admission, {
     renew,
     budgetKbit,
+    ...(cuesHad && { cuesHad }),
     wholeCrowd: true,
     queue: true,
     dial: reporting(delayMs > 0 ? delayed(delayMs) : dial),
   });
   client.subscribe((update) => {
     if (update.kind === "connected") tellTiming();
+    if (update.kind === "ended" && update.reason === "ShownOut")
+      tell({ kind: "cuesHad", bytes: client!.cuesHad() });
     if (update.kind !== "person") tell(update);
   });
   setInterval(tellTiming, TIMING_EVERY_MS);

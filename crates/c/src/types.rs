@@ -97,6 +97,19 @@ pub struct Viewing {
     pub has_camera: u8,
 }
 
+/// As a `budget_kbit`, what other libraries call a budget of 0: only the player's own body is sent, in about 30 kbit/s.
+pub const BUDGET_HIDDEN: u16 = 65535;
+
+impl Viewing {
+    pub(crate) fn budget(&self) -> u16 {
+        match self.budget_kbit {
+            0 => *Watch::BUDGETS_KBIT.end(),
+            BUDGET_HIDDEN => Watch::HIDDEN,
+            kbit => kbit,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Layer {
@@ -372,19 +385,6 @@ mod tests {
             let intent = Intent { heading: 0.0, facing: 0.0, pace: 0.0, stance, jump: 0, shove: 0, emote: 0 };
             let sent = intent.packed().map(|intent| intent.stance() as u8);
             assert!(sent.map_or(stance > 2, |sent| sent == stance), "{stance}");
-        }
-    }
-}
-
-/// As a `budget_kbit`, what other libraries call a budget of 0: only the player's own body is sent, in about 30 kbit/s.
-pub const BUDGET_HIDDEN: u16 = 65535;
-
-impl Viewing {
-    pub(crate) fn budget(&self) -> u16 {
-        match self.budget_kbit {
-            0 => *Watch::BUDGETS_KBIT.end(),
-            BUDGET_HIDDEN => Watch::HIDDEN,
-            kbit => kbit,
         }
     }
 }

@@ -144,7 +144,8 @@ impl QuaysideClient {
         self.call("`budget_kbit` is from 100 to 300, or 0.", |it| {
             let has_camera = camera.is_finite();
             let [camera_x, camera_y, _] = space::to_venue(if has_camera { camera } else { Vector3::ZERO });
-            let budget_kbit = if budget_kbit == 0 { quayside_c::BUDGET_HIDDEN } else { number("budget_kbit", budget_kbit)? };
+            let budget_kbit =
+                if budget_kbit == 0 { BUDGET_HIDDEN } else { number("budget_kbit", budget_kbit)? };
             let (whole_crowd, has_camera) = (whole_crowd.into(), has_camera.into());
             let viewing = Viewing { camera_x, camera_y, budget_kbit, whole_crowd, has_camera };
             Ok(quayside_view(it.handle(), Some(&viewing)))

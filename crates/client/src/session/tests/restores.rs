@@ -76,3 +76,13 @@ fn a_record_of_cues_is_handed_on_through_two_restores() {
     let told = [1, 2, 3].map(|cluster| is_told_anew(cloakroom, [1, cluster, 1], 900, Reason::ShownOut));
     assert_eq!(told, [true, false, false]);
 }
+
+/// What is left of J15. A program's memory of cues ends with it, and only TypeScript's client and a `Session` can be given one.
+#[test]
+#[should_panic(expected = "the restarted program was told it again")]
+fn a_program_that_is_restarted_after_a_restore_is_told_no_moment_twice() {
+    let [before, after] =
+        [1, 2].map(|cluster| is_told_anew(Box::leak(Box::default()), [1, cluster, 1], 0, Reason::ShownOut));
+    assert!(before);
+    assert!(!after, "the restarted program was told it again");
+}

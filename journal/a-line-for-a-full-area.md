@@ -19,3 +19,13 @@ An entry also has a hash of its ticket. Those far back are not read at each hell
 Tickets may name any rectangle, and the head of every line is tried in every tick. So there are 32 lines, and all further areas share one.
 
 The search for ground now tells "not yet" from "none", which it did not. The leader also looks by itself, five times a second, at the whole venue and at one area that was full. Otherwise the doors would be called open whenever nobody knocked.
+
+## What an independent test of this found
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Any pass jumped the line | A line was named by the area and the ticket's passes | It is named by the ticket's `area`, and the zones in that which keep its holder out |
+| At capacity, the place that someone in the area freed went to a later fan | The place was free at once, and the ground only with the next headcount | While there are lines, a leaver's place is withheld until a headcount has passed their going. That costs it about half a second |
+| Two full areas made the queue too long for anyone else | Lines counted against the queue's entries | They have a bound of their own |
+
+The tests are the three after `one_who_waits_for_a_full_area_gets_in_with_a_ticket_for_another`. Tickets that name the same ground in different ways still have different lines.

@@ -16,3 +16,5 @@ To have every replica listen to the rolls would need no entry. But a replica tha
 **Test.** `the_absent_go_after_about_90_s_though_the_lead_keeps_moving_and_one_who_was_back_meanwhile_stays`.
 
 **Cost.** Two bytes in each entry, and about ten for each player who goes without leaving. A body may stay 7 to 10 s longer if an election comes just as its time is up.
+
+**Left.** While no leader lasts 7 s, no new absence is logged. `an_absent_body_goes_though_no_leader_lasts_over_five_seconds` is expected to fail.

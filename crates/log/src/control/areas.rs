@@ -33,6 +33,8 @@ pub struct Areas {
     pub landings: Landings,
     /// The tick of the last join before this leader's first tick. It has not seen where that body landed.
     last_unseen_join: Option<Tick>,
+    /// How many bodies have gone in each tick that no headcount has passed.
+    gone: VecDeque<(Tick, usize)>,
     /// Those that joiners have found full. Each is looked at in turn, until it has room again.
     full: VecDeque<Wanted>,
     /// A fan who may land anywhere would find no ground.
@@ -57,6 +59,19 @@ impl Areas {
     /// Until it does, it lands nobody: it would take the ground under the crowd for free.
     pub fn knows_where_everyone_is(&self) -> bool {
         self.last_unseen_join.is_some_and(|tick| self.landings.counted() > tick)
+    }
+
+    pub fn note_gone(&mut self, tick: Tick, bodies: usize) {
+        self.gone.retain(|&(tick, _)| tick >= self.landings.counted());
+        self.gone.extend((bodies > 0).then_some((tick, bodies)));
+    }
+
+    /// How many have given up their places, and still seem to take up ground.
+    pub fn uncounted_leavers(&self, state: &ControlState) -> usize {
+        // The last are still leaving, until the next tick is sealed.
+        let gone =
+            self.gone.iter().filter(|(tick, _)| (self.landings.counted()..=state.sealed).contains(tick));
+        state.leaving.len() + gone.map(|&(_, bodies)| bodies).sum::<usize>()
     }
 
     pub fn is_any_full(&self) -> bool {

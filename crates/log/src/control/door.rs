@@ -316,6 +316,51 @@ fn one_who_waits_for_a_full_area_gets_in_with_a_ticket_for_another() {
     assert!(door.state.body_of(last).is_some());
 }
 
+#[test]
+fn a_pass_that_opens_no_part_of_a_full_area_jumps_no_line() {
+    let (mut door, waiting) = door_with_a_full_pen();
+    let holder = door.queue(pen());
+    let mut ticket = Ticket::new(holder.player, pen(), Time::NEVER);
+    ticket.profile.passes = quayside_world::Passes::from_bits(1);
+    door.asking.last_mut().unwrap().ticket = issuer().issue(&ticket).into();
+    door.run_for(5);
+    assert_eq!(door.standings[&holder].0.place as usize, waiting.len() + 1);
+}
+
+#[test]
+fn at_capacity_the_place_that_a_full_area_frees_goes_to_the_first_who_waits_for_that() {
+    let (mut door, waiting) = door_with_a_full_pen();
+    door.settings.capacity = 96;
+    door.queue(pit());
+    door.run_for(5);
+    door.knock(pit(), None);
+    let (&body, leaver) = door.state.members.first_key_value().unwrap();
+    let request = SessionRequest { leaves: vec![leaver.session], ..SessionRequest::default() };
+    door.leader.session_manager.hear_session_request(
+        door.now,
+        Address::Gate(GateId(0)),
+        request,
+        &door.state,
+    );
+    (0..8).for_each(|_| door.seal());
+    door.leader
+        .session_manager
+        .hear(Findings { closed: vec![(body, Tick(0))], ..Findings::default() }, &door.state);
+    door.seal();
+    door.places.drain(..24);
+    door.run_for(2);
+    assert_eq!((door.inside(), door.state.members.values().next_back().unwrap().session), (96, waiting[0]));
+}
+
+#[test]
+fn a_line_does_not_use_up_the_queues_places() {
+    let (mut door, _) = door_with_a_full_pen();
+    (door.settings.queue.longest, door.settings.capacity) = (100, 97);
+    let fan = door.queue(pit());
+    door.run_for(1);
+    assert!(door.state.body_of(fan).is_some());
+}
+
 /// 300 knock at a room of 6 by 6 m.
 fn door_of_a_packed_room() -> Door {
     let mut door = Door::new(Venue::hall(Place::from_metres(6.0, 6.0), Vec::new()));

@@ -67,7 +67,8 @@ impl Rig {
         self.run_for(ms(1000));
         let mut entered = Vec::new();
         for tick_events in &self.witness.history.tick_events {
-            let claims = tick_events.rewards.iter().flat_map(|it| &it.claims);
+            let claims = Vec::from_iter(tick_events.rewards.iter().flat_map(|it| &it.claims));
+            assert_eq!(claims.len(), tick_events.profiles.len());
             let with_reward =
                 |((_, profile), &(_, reward)): (&(_, Profile), _)| Profile { reward, ..profile.clone() };
             entered.extend(tick_events.profiles.iter().zip(claims).map(with_reward));

@@ -1125,3 +1125,19 @@ fn the_newest_ticket_that_a_session_shows_decides_its_passes_and_each_claims_its
     assert_eq!(renew(None, 0, 0, 300), (Some(0), 0));
     assert_eq!(renew(Some(issuer()), 1, 6, 200), (None, 6), "one that was held up");
 }
+
+#[test]
+#[should_panic(expected = "the body is still there")]
+fn an_absent_body_goes_though_no_leader_lasts_over_five_seconds() {
+    let (mut rig, fan) = quiet_venue(9);
+    rig.witness.sessions.remove(&PLAYER);
+    rig.witness.players.insert(PLAYER, Player::Away(fan.body));
+    for _ in 0..28 {
+        rig.run_for(seconds(4));
+        let leader = rig.leader(Group::Control).unwrap();
+        rig.kill(leader);
+        rig.run_for(seconds(1));
+        rig.start(leader);
+    }
+    assert!(rig.witness.history.left.contains_key(&fan.body), "the body is still there");
+}

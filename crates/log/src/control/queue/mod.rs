@@ -75,6 +75,8 @@ pub struct Room {
     pub free: usize,
     /// How many more may at any moment, as when the doors open.
     pub latent: usize,
+    /// Places that are not among the free until it is known whether those who left them have freed ground for a line.
+    pub withheld: usize,
 }
 
 /// What the queue says of a newcomer whose ticket is good.
@@ -292,9 +294,13 @@ impl Queue {
         if joiner.waits && entry.is_none() {
             // Those who are missed, or were overtaken, keep their turns. There is as much room again for them.
             let (longest, free) = (self.limits.longest as usize, self.room.free);
+            // The lines have room of their own, and as much again for those who step aside into them.
+            let (in_lines, most_in_lines) =
+                (list.count_in_lines(), if lined_up.is_some() { 2 } else { 4 } * longest);
             let is_beyond = |others: usize, most: usize| others + self.enrolled.len() >= most + free;
             if is_beyond(list.ahead_of(turn) + ahead_in_line, longest)
-                || is_beyond(list.entry_count(), 2 * longest)
+                || is_beyond(list.entry_count() - in_lines, 2 * longest)
+                || is_beyond(in_lines, most_in_lines)
             {
                 return Verdict::TooLong;
             }
@@ -333,7 +339,9 @@ impl Queue {
         match joiner.waits {
             true if is_their_turn && joiner.is_ready(self.now) => Verdict::MayEnter,
             // With nobody before them, it is not for the queue to keep them out.
-            false if is_their_turn || (ahead == 0 && self.credit >= 1.0) => Verdict::MayEnter,
+            false if is_their_turn || (ahead == 0 && self.credit >= 1.0 && self.room.withheld == 0) => {
+                Verdict::MayEnter
+            }
             _ => Verdict::Behind(ahead),
         }
     }

@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
-use quayside_wire::{PlayerId, Time};
-use quayside_world::{Access, Plot};
+use quayside_wire::{Area, PlayerId, Time};
+use quayside_world::{Access, Bounds, Venue};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
@@ -36,8 +36,11 @@ impl LineId {
     /// For all areas that are full when there are as many lines as there may be.
     pub const SHARED: LineId = LineId(0);
 
-    pub fn of(area: Plot, access: Access) -> LineId {
-        LineId(FxBuildHasher.hash_one((area, access)))
+    /// Those who want one area share a line, unless a pass lets some stand on a part of it, within `rect`, where others may not.
+    pub fn of(area: &Area, rect: Bounds, access: Access, venue: &Venue) -> LineId {
+        let closed =
+            venue.zones.iter().filter(|(_, zone)| zone.rect.meets(rect) && !zone.access().meets(access));
+        LineId(FxBuildHasher.hash_one((crate::to_bytes(area), Vec::from_iter(closed.map(|(name, _)| name)))))
     }
 }
 
@@ -141,6 +144,10 @@ impl Waitlist {
 
     pub fn lines(&self) -> &BTreeMap<LineId, Order<Turn>> {
         &self.lines
+    }
+
+    pub fn count_in_lines(&self) -> usize {
+        self.lines.values().map(Order::len).sum()
     }
 
     pub fn ahead_in(&self, line: LineId, turn: Turn) -> usize {

@@ -146,23 +146,119 @@ test("an invitation outlasts a name that is given in the queue", async () => {
   expect([arrived.name, metres(sender, arrived) < 4]).toEqual(["Ivy", true]);
 });
 
-test.for([
-  [844, 390],
-  [390, 720],
-] as const)("at %i by %i neither the stick nor the name's form lies on the vote", async ([width, height]) => {
-  const page = await visit("", await newBrowser({ hasTouch: true, isMobile: true }));
-  await page.setViewportSize({ width, height });
-  await page.locator("#welcome").waitFor();
-  const overlapping = await page.evaluate(() => {
-    document.getElementById("vote")!.hidden = false;
-    const vote = document.getElementById("vote")!.getBoundingClientRect();
-    const others = [...document.querySelectorAll("#stick, #welcome, footer button, #corner button")];
-    const overlaps = ({ left, top, right, bottom }: DOMRect) =>
-      left < vote.right && right > vote.left && top < vote.bottom && bottom > vote.top;
-    return others.filter((it) => overlaps(it.getBoundingClientRect())).map((it) => it.id || it.textContent);
-  });
-  expect(overlapping).toEqual([]);
+/** Holds the page's requests for a ticket, until the function that it gives is called. */
+async function holdTickets(page: Page): Promise<() => void> {
+  let release = (): void => {};
+  const released = new Promise<void>((resolve) => (release = resolve));
+  await page.route("**/api/admission", (route) => released.then(() => route.continue()));
+  return release;
+}
+
+test("Leave takes out the body that a reloaded page has yet to take over", async () => {
+  const page = await visit("name=Jo");
+  const { player } = await whoIs(page);
+  const release = await holdTickets(page);
+  await page.reload();
+  await press(page, "Leave");
+  await eventually(() => page.textContent("#line")).not.toBe("Joining");
+  expect(await page.textContent("#line")).toBe("Leaving");
+  release();
+  await page.getByText("You have left the venue.").waitFor();
+  await eventually(() => bodiesOf(player)).toEqual([]);
 });
+
+test("Leave calls off a new name whose ticket has yet to come", async () => {
+  const page = await visit("");
+  const { player } = await whoIs(page);
+  const release = await holdTickets(page);
+  await page.getByLabel("What is your name?").fill("Kit");
+  await press(page, "Use it");
+  await press(page, "Leave");
+  release();
+  await page.locator("#welcome").waitFor({ state: "hidden" });
+  await page.getByText("You have left the venue.").waitFor();
+  await eventually(() => bodiesOf(player)).toEqual([]);
+});
+
+test("Leave takes out the body that a new name is just being given", async () => {
+  const page = await visit("");
+  const { player } = await whoIs(page);
+  await page.getByLabel("What is your name?").fill("Lou");
+  await page.evaluate(() => {
+    const leave = () => document.getElementById("leave")!.click();
+    new MutationObserver(leave).observe(document.body, { attributeFilter: ["data-changing"] });
+  });
+  await press(page, "Use it");
+  await page.locator('body[data-state="out"]:not([data-changing])').waitFor({ state: "attached" });
+  await eventually(() => bodiesOf(player)).toEqual([]);
+});
+
+test("Space presses a button that the keyboard has chosen, and not one that was clicked", async () => {
+  const page = await visit("name=Max");
+  await whoIs(page);
+  await page.press("#menu", "Space");
+  await press(page, "Back to the show");
+  await page.click("#sound");
+  await page.keyboard.down("Space");
+  expect(await page.locator('[data-key="Space"].on:visible').count()).toBe(1);
+});
+
+test.for([true, false])(
+  "on a small screen no words or buttons lie on others (touch: %s)",
+  async (hasTouch) => {
+    const page = await visit("", await newBrowser({ hasTouch, isMobile: hasTouch }));
+    await page.locator("#welcome").waitFor();
+    const sizes = [
+      [375, 553],
+      [360, 640],
+      [390, 720],
+      [667, 331],
+      [800, 500],
+      [844, 340],
+      [844, 390],
+    ] as const;
+    for (const [width, height] of sizes) {
+      await page.setViewportSize({ width, height });
+      await page.waitForFunction((width) => innerWidth === width, width, { polling: 100 });
+      const faults = await page.evaluate(() => {
+        const words = {
+          score: "Pink 10 : Blue 20\nYou are Pink. Jump in the green ring!",
+          song: "♪ Harbour Lights",
+          line: "12 ms from the venue · WebTransport",
+          banner: "Vote for the encore!",
+          notice: "A move reached the venue too late, and did not count.",
+        };
+        for (const [id, textContent] of Object.entries(words))
+          Object.assign(document.getElementById(id)!, { textContent, hidden: false });
+        const [vote, stick] = ["vote", "stick"].map((it) => document.getElementById(it)!);
+        vote!.hidden = false;
+        const overlap = (...pair: [Element, Element]) => {
+          const [one, other] = pair.map((it) => it.getBoundingClientRect()) as [DOMRect, DOMRect];
+          const isApart =
+            one.left >= other.right ||
+            one.right <= other.left ||
+            one.top >= other.bottom ||
+            one.bottom <= other.top;
+          return isApart ? [] : [pair.map((it) => it.id || it.textContent).join(" and ")];
+        };
+        const isCovered = (control: Element) => {
+          control.scrollIntoView({ block: "nearest" });
+          const { x, y, width, height } = control.getBoundingClientRect();
+          return !control.contains(document.elementFromPoint(x + width / 2, y + height / 2));
+        };
+        const all = [...document.querySelectorAll("header, main, footer button, footer p, #corner button")];
+        return [
+          ...all.flatMap((one, nth) => all.slice(0, nth).flatMap((other) => overlap(one, other))),
+          ...overlap(stick!, vote!),
+          ...[...document.querySelectorAll("#vote button, #welcome :is(input, button)")]
+            .filter(isCovered)
+            .map((it) => it.outerHTML),
+        ];
+      });
+      expect(faults, `${width} by ${height}`).toEqual([]);
+    }
+  },
+);
 
 test("Surf on open ground gives the reason, and the fan stays where they are", async () => {
   const page = await visit("name=Gus&area=180,140,181,141");

@@ -4,7 +4,7 @@ import { keep, recall } from "./net/memory.js";
 import { askForAdmission, visitIn } from "./net/visit.js";
 import { Directory } from "./play/directory.js";
 import { Invitation } from "./play/invitation.js";
-import { TOO_FEW_TO_SURF } from "./play/surf.js";
+import { LET_DOWN, TOO_FEW_TO_SURF } from "./play/surf.js";
 import { World } from "./play/world.js";
 import { Picture } from "./scene/picture.js";
 import { Music } from "./sound/music.js";
@@ -34,6 +34,7 @@ let picture: Picture | undefined;
 
 new DressingRoom(link, world, visit);
 world.surf.onHopeless = () => status.remark(TOO_FEW_TO_SURF, performance.now());
+world.surf.onLetDown = () => status.remark(LET_DOWN, performance.now());
 if (visit.beside !== undefined) {
   const invitation = new Invitation(String(visit.beside), world.directory, (sentence) => {
     if (sentence) status.remark(sentence, performance.now());
@@ -49,6 +50,7 @@ addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 link.subscribe((news) => {
   const hadStage = world.stage !== undefined;
   world.hear(news, link.tick);
+  scoreboard.hear(news);
   meanwhile.hear(news);
   status.hear(news, performance.now());
   if (news.kind === "connected" && !news.resumed) controls.sendAgain();

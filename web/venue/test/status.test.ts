@@ -37,6 +37,12 @@ test.each<[string, News[], number]>([
   ["your place is kept for 90 s", [CONNECTED, { kind: "reconnecting" }], 80_000],
   ["you may have to join again", [CONNECTED, { kind: "reconnecting" }], 125_000],
   ["You have stopped trying", [{ kind: "noTicket" }, { kind: "gaveUp" }, { kind: "noTicket" }], 0],
+  [
+    "You have stopped trying",
+    [QUEUED, { kind: "gaveUp" }, { kind: "ended", reason: "Unreachable", why: "" }],
+    0,
+  ],
+  ["Leaving", [{ kind: "gaveUp" }, CONNECTED], 0],
   ["Sign in again", [{ kind: "ended", reason: "BadTicket", why: "" }], 0],
 ])("the player is told: %s", (words, story, laterMs) => {
   const status = new Status();

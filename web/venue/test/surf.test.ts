@@ -18,3 +18,14 @@ test.each([
   surf.see(tick, at(0, pose), neighbours);
   expect([surf.isWanted, surf.onHopeless.mock.calls.length]).toEqual([lasts, lasts ? 0 : 1]);
 });
+
+test("one who is lifted and let down again is told so, unless they asked to come down", () => {
+  const surf = Object.assign(new Surf(), { onLetDown: vi.fn() });
+  surf.see(1, at(0), CROWD);
+  for (const tick of [10, 20]) {
+    surf.toggle();
+    surf.see(tick, at(0, { surfing: true }), CROWD);
+    surf.see(tick + 1, at(0), CROWD);
+  }
+  expect(surf.onLetDown).toHaveBeenCalledTimes(1);
+});

@@ -1,6 +1,7 @@
 import { type Admission, TICKS_PER_SECOND, type Wish } from "quayside-client";
 import { keepCuesHad, takeCuesHad } from "./cues-had.js";
 import { type FromWorker, sharedNow, type Timing, type ToWorker } from "./messages.js";
+import { takeWishToLeave, Trace } from "./trace.js";
 import { Refusal } from "./visit.js";
 
 const ASK_AGAIN_AFTER_MS = 2_000;
@@ -14,6 +15,7 @@ export type News =
 export class Link {
   timing: Timing | undefined;
   readonly #worker = new Worker(new URL("./worker.ts", import.meta.url), { type: "module" });
+  readonly #trace = new Trace();
   readonly #subscribers: ((news: News) => void)[] = [];
 
   constructor(admit: () => Promise<Admission>, delayMs: number) {
@@ -31,6 +33,7 @@ export class Link {
       else this.#publish(data);
     };
     this.#followVisibility();
+    if (takeWishToLeave()) this.#send({ kind: "leave", mayHaveBody: true });
     // Once there is a client, it says when to ask again.
     const enter = async () => {
       if (await ask()) return;
@@ -67,6 +70,11 @@ export class Link {
     this.#send({ kind: "who", body });
   }
 
+  /** The player's own state in a final tick. The answer comes as news, if it does. */
+  askExact(tick: number): void {
+    this.#send({ kind: "exact", tick });
+  }
+
   follow(players: string[]): void {
     this.#send({ kind: "follow", players });
   }
@@ -81,7 +89,7 @@ export class Link {
   }
 
   leave(): void {
-    this.#send({ kind: "leave" });
+    this.#send({ kind: "leave", mayHaveBody: this.#trace.mayHaveBody });
   }
 
   #followVisibility(): void {
@@ -101,6 +109,7 @@ export class Link {
   }
 
   #publish(news: News): void {
+    this.#trace.hear(news);
     this.#subscribers.forEach((subscriber) => subscriber(news));
   }
 }

@@ -5,6 +5,10 @@ interface Kept {
   profile: { name: string; look: string };
   /** The players who are followed. */
   friends: string[];
+  /** When a page last had a body, as `Date.now()`, or 0 if that has left. */
+  embodied: number;
+  /** When Leave was pressed on a page that was about to be reloaded, or 0. */
+  leaving: number;
 }
 
 /** Stands in for storage that the browser refuses. */

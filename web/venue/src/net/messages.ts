@@ -5,11 +5,13 @@ export type ToWorker =
   | { kind: "act"; wish: Wish }
   | { kind: "say"; word: number }
   | { kind: "who"; body: number }
+  | { kind: "exact"; tick: number }
   | { kind: "follow"; players: string[] }
   | { kind: "cue"; draft: Partial<CueDraft> & { topic: string } }
   | { kind: "camera"; place: { x: number; y: number } }
   | { kind: "hidden"; isHidden: boolean }
-  | { kind: "leave" };
+  /** An earlier page may have left a body standing. */
+  | { kind: "leave"; mayHaveBody: boolean };
 
 /** Times are on {@link sharedNow}'s clock. */
 export interface Timing {
@@ -26,6 +28,8 @@ export type FromWorker =
   | { kind: "leaving" }
   | { kind: "refused"; why: string }
   | { kind: "reachedGate" }
+  /** A word has had its answer. The tick is that in which the rules hear it, if it was accepted. */
+  | { kind: "said"; tick?: number }
   | { kind: "cueRefused"; why: string }
   | { kind: "needsAdmission" };
 

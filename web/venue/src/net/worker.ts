@@ -8,6 +8,8 @@ type Entry = Extract<ToWorker, { kind: "admit" }>;
 const TIMING_EVERY_MS = 250;
 let client: Client | undefined;
 let hasGivenUp = false;
+/** The body of an earlier page can be taken out only by a session that has taken it over. */
+let leavesOnceAnswered = false;
 let budgetKbit = 300;
 let onRenewal = (_admission: Admission) => {};
 
@@ -20,7 +22,10 @@ onmessage = ({ data }: MessageEvent<ToWorker>) => {
     case "act":
       return client?.isSpectator || client?.act(data.wish).catch(expectSetback);
     case "say":
-      return client?.isSpectator || client?.say(data.word).catch(expectSetback);
+      return client?.isSpectator || say(data.word);
+    case "exact":
+      // The answer is an update. If it cannot ask, the page asks again.
+      return client?.body && client.exact(data.tick, client.body).catch(expectSetback);
     case "who":
       // The client keeps answers, and does not tell them twice. If it cannot ask, the page asks again.
       return client?.who(data.body).then(
@@ -37,7 +42,7 @@ onmessage = ({ data }: MessageEvent<ToWorker>) => {
       budgetKbit = data.isHidden ? 0 : 300;
       return client?.setBudget(budgetKbit);
     case "leave":
-      return leave();
+      return data.mayHaveBody && client?.body === undefined ? leaveOnceAnswered() : leave();
   }
 };
 
@@ -64,6 +69,7 @@ function enter({ admission, delayMs, cuesHad }: Entry): void {
     if (update.kind === "ended" && update.reason === "ShownOut")
       tell({ kind: "cuesHad", bytes: client!.cuesHad() });
     if (update.kind !== "person") tell(update);
+    if (leavesOnceAnswered && ["connected", "queued", "turnedAway"].includes(update.kind)) leave();
   });
   setInterval(tellTiming, TIMING_EVERY_MS);
 }
@@ -74,9 +80,19 @@ function renew(): Promise<Admission> {
   return new Promise((resolve) => (onRenewal = resolve));
 }
 
+async function say(word: number): Promise<void> {
+  const answer = await client?.say(word).catch(expectSetback);
+  tell({ kind: "said", ...(answer?.answer === "Accepted" && { tick: answer.tick }) });
+}
+
+function leaveOnceAnswered(): void {
+  leavesOnceAnswered = true;
+  tell({ kind: "leaving" });
+}
+
 /** One who is still at the door has no body to take out, so the venue will never say that they have left. */
 function leave(): void {
-  hasGivenUp = client?.body === undefined;
+  [leavesOnceAnswered, hasGivenUp] = [false, client?.body === undefined];
   tell({ kind: hasGivenUp ? "gaveUp" : "leaving" });
   // The doors may turn them away meanwhile, which the page would take for news of a player who keeps trying.
   client?.leave().then(() => hasGivenUp && tell({ kind: "gaveUp" }), expectSetback);
@@ -89,7 +105,7 @@ function tellTiming(): void {
 }
 
 /** The page hears of these as updates. */
-function expectSetback(error: unknown): void {
+function expectSetback(error: unknown): undefined {
   if (!(error instanceof QuaysideError)) throw error;
 }
 

@@ -18,6 +18,9 @@ export interface GamesState {
   isGlowing: boolean;
   isMatchOn: boolean;
   isVoteOn: boolean;
+  /** Each counts up when one opens, and again when it closes. */
+  match: number;
+  ballot: number;
   middle: Place;
   scores: number[];
   votes: number[];
@@ -72,6 +75,8 @@ function read({ tick, bytes }: Board): GamesState {
     isGlowing: bytes[3] === 1,
     isMatchOn: bytes[4]! % 2 === 1,
     isVoteOn: bytes[5]! % 2 === 1,
+    match: bytes[4]!,
+    ballot: bytes[5]!,
     middle: { x: metres(8), y: metres(12), z: metres(16) },
     scores: [20, 24].map(count),
     votes: [28, 32, 36].map(count),

@@ -9,11 +9,17 @@ const LIFTED_WITHIN_TICKS = 5 * TICKS_PER_SECOND;
 export const TOO_FEW_TO_SURF =
   "Too few people are close enough to lift you. Get into the thick of the crowd, and try again.";
 
+export const LET_DOWN =
+  "The crowd could not hold you up. Head for where it is thicker, or press Surf to stop trying.";
+
 /** The wish to surf. It lasts only while the crowd lifts the player, or may be about to. */
 export class Surf {
   isWanted = false;
   /** Called when the wish is dropped, or not taken up, for want of bearers. */
   onHopeless: () => void = () => {};
+  /** Called when the player is back on their feet, though the wish lasts. */
+  onLetDown: () => void = () => {};
+  #wasUp = false;
   #isPossible = false;
   #tick = 0;
   #givesUpAt = 0;
@@ -33,6 +39,8 @@ export class Surf {
     [this.#tick, this.#isPossible] = [tick, isUp || near.length >= FEWEST_BEARERS];
     if (isUp) this.#givesUpAt = tick + LIFTED_WITHIN_TICKS;
     this.#judge();
+    if (this.#wasUp && !isUp && this.isWanted) this.onLetDown();
+    this.#wasUp = isUp;
   }
 
   #judge(): void {

@@ -40,8 +40,15 @@ export class Controls {
     [this.#surf, this.#act] = [surf, act];
     addEventListener("keydown", (event) => {
       if (event.ctrlKey || event.metaKey || event.altKey || isTyping()) return;
+      if (event.code === "Space" && document.activeElement?.matches("button:not([data-key])")) return;
       if (event.code === "Space" || event.code in WAYS) event.preventDefault();
       if (!event.repeat) this.#press(event.code);
+    });
+    // Only the keyboard gives a button the focus, or Space would press the last that was clicked, and not jump.
+    addEventListener("mousedown", (event) => {
+      if (!(event.target as Element).closest("button:not(form *, dialog *)")) return;
+      event.preventDefault();
+      (document.activeElement as HTMLElement | null)?.blur();
     });
     addEventListener("keyup", (event) => this.#release(event.code));
     addEventListener("blur", () => [...this.#held].forEach((key) => this.#release(key)));

@@ -40,6 +40,8 @@ export class Status {
   #outOfTouchSince = Infinity;
   #reachedGateAt = -Infinity;
   #isLeaving = false;
+  /** They left before they were ever in. */
+  #hasGivenUp = false;
   #remark = { sentence: "", until: -Infinity };
 
   /** Shows a sentence to somebody who is playing, for as long as it takes to read. */
@@ -52,8 +54,11 @@ export class Status {
       if (state !== this.#state) this.#since = now;
       [this.#state, this.#setback] = [state, setback];
     };
+    if (this.#hasGivenUp && news.kind !== "connected") return;
     switch (news.kind) {
       case "connected":
+        // They were let in just as they gave up.
+        [this.#isLeaving, this.#hasGivenUp] = [this.#isLeaving || this.#hasGivenUp, false];
         this.#transport = news.transport;
         return enter("playing");
       case "reconnecting":
@@ -79,11 +84,12 @@ export class Status {
           `${describeWait(news.waitMs)} Keep this page open. A reload keeps your place.`,
         );
       case "ended":
-        if (news.reason === "Unreachable") return enter("out", UNCONFIRMED);
+        if (news.reason === "Unreachable" && this.#isLeaving) return enter("out", UNCONFIRMED);
         return enter("out", new QuaysideError(news.reason, news.why).message + stewardsWords(news));
       case "left":
         return enter("out", "You have left the venue.");
       case "gaveUp":
+        this.#hasGivenUp = true;
         return enter("out", "You have stopped trying to join.");
       case "answer":
         // On a bad line these are many, and must not wipe out what is still being read.

@@ -115,6 +115,77 @@ test("Escape calls off a move", async () => {
   expect(await page.getAttribute("#player-move", "aria-pressed")).toBe("false");
 });
 
+test("a fan is found without their accents, and the reason for moving them is in the record", async () => {
+  const [{ player }, page] = await Promise.all([fan(13, { name: "Ève" }), openConsole()]);
+  await page.fill("#search", "eve");
+  await press(page, `Ève #${player}`);
+  await page.fill("#reason", "felt faint");
+  await press(page, "Fit venue");
+  await press(page, "Move");
+  await page.click("#marks");
+  await page.getByText("has been moved").waitFor();
+  expect(JSON.stringify(await demo.ask("v1/calls"))).toMatch(/move player [^"]* \(felt faint\)/);
+});
+
+test("changes that were made while no page was open are listed at their own times, and the rate is shown", async () => {
+  const set = async (path: string, body: object) =>
+    (await demo.ask(`v1/${path}`, "PUT", JSON.stringify(body))).tick;
+  onTestFinished(() => set("queue", { rate_per_s: null }));
+  await set("queue", { rate_per_s: 700 });
+  const [closed, opened] = [await set("doors", { closed: true }), await set("doors", { closed: false })];
+  const page = await openConsole();
+  await eventually(async () => (await demo.ask("console/board")).past.news).toEqual(
+    expect.arrayContaining([
+      [closed, "The doors are closed"],
+      [opened, "The doors are open"],
+    ]),
+  );
+  await page.locator("#news").getByText("The doors are closed").first().waitFor();
+  await eventually(() => page.inputValue("#queue-per-s")).toBe("700");
+});
+
+test("panels whose answers fail or never come say that they do not know, until the log is back", async () => {
+  const page = await openConsole();
+  await page.getByText("Banned", { exact: true }).click();
+  const unknown = () => page.locator(".unknown:visible").count();
+  await eventually(unknown).toBe(0);
+  let wake = (): void => {};
+  const woken = new Promise<void>((resolve) => (wake = resolve));
+  const body = "the log has not answered; send the call again with the same Idempotency-Key";
+  await page.route("**/v1/{bans,queue,players*}", (route) => route.fulfill({ status: 503, body }));
+  await page.route("**/v1/cues", (route) => woken.then(() => route.continue()));
+  await eventually(unknown).toBe(3);
+  expect([await page.isVisible("#set-run"), await page.isVisible("#queue-rate")]).toEqual([false, false]);
+  await page.fill("#search", "ann");
+  await eventually(() => page.textContent("#toast")).toBe("The cluster's log does not answer.");
+  wake();
+  await page.unrouteAll({ behavior: "wait" });
+  await eventually(unknown).toBe(0);
+});
+
+test("Stop leaves alone a list that was started while it asked", async () => {
+  await demo.ask("v1/set-list", "PUT", setList(2));
+  onTestFinished(() => demo.ask("v1/set-list", "DELETE"));
+  await eventually(async () => (await demo.ask("v1/cues")).set_list.position_s).toBeGreaterThan(0);
+  const page = await openConsole();
+  await press(page, "Stop");
+  await page.locator("#question").waitFor();
+  await demo.ask("v1/set-list", "PUT", setList(2));
+  await press(page, "Stop it");
+  await eventually(() => page.textContent("#toast")).toContain("Not done: another set list");
+  expect((await demo.ask("v1/cues")).set_list).not.toBeNull();
+});
+
+test("an announcement that is too long is refused in words about itself", async () => {
+  const page = await openConsole();
+  const complaint = async (words: string) => {
+    await page.fill("#announce-words", words);
+    return page.$eval("#announce-words", (it: HTMLInputElement) => it.validationMessage);
+  };
+  expect(await complaint("a".repeat(389))).toBe("");
+  expect(await complaint(`"${"a".repeat(388)}`)).toContain("Shorten this to 389 bytes");
+});
+
 test("a set list goes to the cluster as the bytes that were saved", async () => {
   const [page, buffer] = [await openConsole(), Buffer.from(setList(1).replace("Song", "Café"), "latin1")];
   await page.setInputFiles("#set-file", { name: "set.toml", mimeType: "text/plain", buffer });
@@ -280,7 +351,9 @@ test("on a phone a refusal is on the screen, and a long name leaves room for its
   await page.getByText("Banned", { exact: true }).click();
   const words = await page.locator("#bans-list li", { hasText: "WWW" }).locator("span").boundingBox();
   expect(words!.width).toBeGreaterThan(80);
-  await page.route("**/v1/queue", (route) => route.fulfill({ status: 400, body: "no" }));
+  await page.route("**/v1/queue", (route) =>
+    route.request().method() === "GET" ? route.continue() : route.fulfill({ status: 400, body: "no" }),
+  );
   await press(page, "Set the rate");
   const { y, height } = (await page.getByText("Not done: no").boundingBox())!;
   expect([y >= 0, y + height <= 720]).toEqual([true, true]);

@@ -285,6 +285,14 @@ test("the crowd carries on when an owner is killed, and when one is drained", as
   }
 });
 
+test("a part that is started again at once is in the events", async () => {
+  const page = await open(`${demo.url}/console/#${token}`);
+  await page.locator('#parts button[value="gate-0"][data-health="ready"]').waitFor();
+  const layout = readFileSync(join(demo.folder, "cluster.toml"), "utf8");
+  demo.signalGate(/\[parts\.gate-0\][^]*?public = "(.*)"/.exec(layout)![1]!, "SIGKILL");
+  await page.getByText("gate-0 has been started again").waitFor();
+});
+
 test("a recording shows the same picture of a tick however it is reached", async () => {
   const segments = () => readdirSync(join(demo.folder, "history/segments")).length;
   await eventually(segments).toBeGreaterThan(2 * SEGMENTS_TO_A_CHECKPOINT);

@@ -420,7 +420,8 @@ impl Rebuild {
     fn applied_to(&self, old: &Venue) -> Result<Venue, String> {
         let mut venue = old.clone();
         let known = |block: usize, was: &Option<Vec<f64>>| match (old.blocks.get(block), was) {
-            (None, _) => {
+            (None, Some(_)) => Err(CallError::VenueChanged.to_string()),
+            (None, None) => {
                 Err(format!("there is no block {block}: the venue has {}, numbered from 0", old.blocks.len()))
             }
             (Some(there), Some(was)) if there.rect != old.rect(was)? => {
@@ -472,6 +473,8 @@ mod tests {
             let done = [moving, Rebuild::Remove { block: 0, was }].map(|it| it.applied_to(&venue).is_ok());
             assert_eq!(done, [is_done; 2]);
         }
+        let renumbered = Rebuild::Remove { block: 1, was: Some(there.to_vec()) };
+        assert_eq!(renumbered.applied_to(&venue), Err(CallError::VenueChanged.to_string()));
     }
 
     #[test]

@@ -26,6 +26,10 @@ function askForToken(): Promise<unknown> {
 /** There was no answer, so whatever was asked for may have been done. */
 class Unanswered extends Error {}
 
+/** When the log is silent, the API's advice is for programs. */
+const forPeople = (words: string): string =>
+  words.includes("Idempotency-Key") ? "The cluster's log does not answer." : words;
+
 async function request(path: string, init: RequestInit = {}): Promise<Response> {
   for (;;) {
     // What was pasted may hold characters that no header can. It is then refused like any wrong token.
@@ -35,7 +39,7 @@ async function request(path: string, init: RequestInit = {}): Promise<Response> 
       throw new Unanswered("The console's program does not answer. Start it again.");
     });
     if (response.ok) return response;
-    if (response.status >= 500) throw new Unanswered(await response.text());
+    if (response.status >= 500) throw new Unanswered(forPeople(await response.text()));
     if (response.status !== 401) throw new Error(await response.text());
     // Somebody else may sign in next, so only a question is asked again.
     if (init.method) {

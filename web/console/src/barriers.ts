@@ -162,7 +162,10 @@ export class Barriers {
   private async move(of: Block, movedTo: Rect) {
     const occupants = await this.occupantsOf(of);
     if (!occupants) return;
-    const warning = warningOf(occupants);
+    const riders = new Set(occupants.riders);
+    const covered = this.bodiesIn(movedTo).filter(({ body }) => !riders.has(body)).length;
+    const landing = covered ? `${people(covered)} where it goes. Whoever it lands on will be eased out.` : "";
+    const warning = `${warningOf(occupants)} ${landing}`.trim();
     if (warning && !(await isConfirmed(`Move ${of.name}?`, warning, "Move it"))) return;
     if (await this.apply({ move: { ...of.picked, rect: movedTo } }))
       this.remember({ of, movedTo, words: `Move ${of.name} back`, occupants });

@@ -18,12 +18,15 @@ export interface Board {
 
 export interface Live {
   kind: "live";
-  closed: boolean;
+  /** Null while no part that answers knows. */
+  closed: boolean | null;
   overloaded: boolean;
   mayKill: boolean;
   worstLagMs: number | null;
   /** The show's own rules have used too much fuel, and are no longer called. */
   rulesHalted: boolean;
+  /** Some of their calls have lately had no effect. */
+  rulesTrap: boolean;
 }
 
 export interface FloorPlan {

@@ -50,6 +50,25 @@ export function clock(tick: number) {
   return `${seconds >= 3600 ? `${Math.floor(seconds / 3600)}:` : ""}${minutes}:${rest}`;
 }
 
+/** Every panel is asked for at least this often. */
+export const OLD_AFTER_MS = 5000;
+
+/** From when the answer that a panel shows fails or is overdue, the panel says "Not known now" in place of its facts. */
+export async function vouch<T>(panel: string, answer: Promise<T>): Promise<T> {
+  const mark = (isUnknown: boolean) => byId(panel).toggleAttribute("data-unknown", isUnknown);
+  const overdue = setTimeout(() => mark(true), OLD_AFTER_MS);
+  try {
+    const facts = await answer;
+    mark(false);
+    return facts;
+  } catch (error) {
+    mark(true);
+    throw error;
+  } finally {
+    clearTimeout(overdue);
+  }
+}
+
 /** As long as a call on the set list takes to be heard. */
 const REST_MS = 2000;
 
@@ -66,8 +85,8 @@ export function onceAtATime(id: string, deed: () => unknown): void {
 }
 
 /** The cluster's limits are in bytes of UTF-8, which `maxlength` cannot count. A field has its own in `data-bytes`. */
-export function checkLength(field: HTMLInputElement): void {
-  const [bytes, most] = [new TextEncoder().encode(field.value).length, Number(field.dataset.bytes)];
+export function checkLength(field: HTMLInputElement, asSent = field.value): void {
+  const [bytes, most] = [new TextEncoder().encode(asSent).length, Number(field.dataset.bytes)];
   const words = `Shorten this to ${most} bytes. It has ${bytes}, as only plain Latin letters take one each.`;
   field.setCustomValidity(bytes > most ? words : "");
 }

@@ -1,7 +1,7 @@
 import { TOPICS, WORDED_TOPICS, wordsOf } from "../../venue/src/play/topics";
-import { act, ask } from "./api";
+import { act, ask, type CallRecord } from "./api";
 import { TICKS_PER_SECOND } from "./board";
-import { byId, checkLength, clock, isConfirmed, make, onceAtATime, toast, write } from "./dom";
+import { byId, checkLength, clock, isConfirmed, make, onceAtATime, toast, vouch, write } from "./dom";
 
 // The shapes of crates/server/src/api/openapi.yaml.
 interface Programme {
@@ -14,6 +14,9 @@ interface Programme {
     paused: boolean;
   } | null;
 }
+
+/** How the record of calls begins for one that starts or replaces a list. */
+const RUN_A_SET_LIST = "run a set list";
 
 const typed = (id: string) => byId<HTMLInputElement>(id).value;
 const itemOf = (set: Programme["set_list"]) => set && `${set.item} ${set.items[set.item]?.title}`;
@@ -33,37 +36,57 @@ export function effectOf(topic: string, data: string): string {
   return `In two seconds fans see “${wordsOf(data)}”, until ${until}.`;
 }
 
+/** If not, it says why. Two lists may look alike, so it goes by the record of calls. */
+async function isSameListSince(tick: number): Promise<boolean> {
+  try {
+    toast("Asking the cluster…");
+    const since = (await ask<CallRecord[]>("calls")).filter((it) => it.tick > tick && !it.refused);
+    if (!since.some(({ action }) => action.startsWith(RUN_A_SET_LIST))) return true;
+    toast("Not done: another set list has been started meanwhile.");
+  } catch (error) {
+    toast(`Not done: ${(error as Error).message}`);
+  }
+  return false;
+}
+
 /** The set list and the cues. The log runs the list, so closing the page changes nothing. */
 export class SetList {
   /** As the screen has it. */
   private shown: Programme["set_list"] = null;
+  /** A list that was started after this is another. */
+  private shownTick = 0;
 
   constructor() {
     const file = byId<HTMLInputElement>("set-file");
-    let method = "PUT";
+    let [method, pressedTick] = ["PUT", Infinity];
     byId("set-run").onclick = () => {
       // Only a button that said so replaces a list. One may have been started since the screen was drawn.
-      method = this.shown ? "PUT" : "POST";
+      [method, pressedTick] = [this.shown ? "PUT" : "POST", this.shownTick];
       file.click();
     };
     file.onchange = async () => {
       // It goes as it was saved. The cluster says if that is not text.
       const list = file.files?.[0];
       file.value = "";
-      if (list !== undefined)
-        await this.tell(method, "set-list", list, "The set list starts in two seconds.");
+      if (list === undefined || (method === "PUT" && !(await isSameListSince(pressedTick)))) return;
+      await this.tell(method, "set-list", list, "The set list starts in two seconds.");
     };
-    onceAtATime("set-pause", () => {
+    onceAtATime("set-pause", async () => {
       const [path, does] = this.shown?.paused ? ["resume", "goes on"] : ["pause", "pauses"];
-      return this.tell("POST", `set-list/${path}`, {}, `The set list ${does} in two seconds.`);
+      if (await isSameListSince(this.shownTick))
+        await this.tell("POST", `set-list/${path}`, {}, `The set list ${does} in two seconds.`);
     });
     onceAtATime("set-skip", () => this.skip());
     onceAtATime("set-stop", async () => {
       const consequence = "It cannot be resumed, only run again from its first item.";
-      if (await isConfirmed("Stop the set list?", consequence, "Stop it"))
+      const tick = this.shownTick;
+      if ((await isConfirmed("Stop the set list?", consequence, "Stop it")) && (await isSameListSince(tick)))
         await this.tell("DELETE", "set-list", {}, "The set list stops in two seconds.");
     });
-    byId("cue-topic").oninput = () => checkLength(byId("cue-topic"));
+    for (const id of ["cue-topic", "cue-data"]) byId(id).oninput = () => checkLength(byId(id));
+    // It is sent inside JSON, which leaves it 389 of a cue's 400 bytes, and takes two for a quotation mark.
+    byId("announce-words").oninput = () =>
+      checkLength(byId("announce-words"), JSON.stringify(typed("announce-words")).slice(1, -1));
     byId("cue").onsubmit = (event) => {
       event.preventDefault();
       const [topic, data] = [typed("cue-topic").trim(), typed("cue-data")];
@@ -88,9 +111,11 @@ export class SetList {
   }
 
   async refresh() {
-    const { tick, cues, set_list: set } = await ask<Programme>("cues");
+    const { tick, cues, set_list: set } = await vouch("show", ask<Programme>("cues"));
     const isNewItem = itemOf(set) !== itemOf(this.shown);
-    this.shown = set;
+    // A call shows here in the tick before the one that it is recorded in.
+    const mayBeNew = set?.item === 0 && set.position_s < 0;
+    [this.shown, this.shownTick] = [set, mayBeNew ? tick + 1 : tick];
     const notice = cues.find((it) => it.topic === "operator.notice" && it.tick <= tick);
     byId("announced").hidden = !wordsOf(notice?.data);
     write("announced-words", `Fans see: ${wordsOf(notice?.data)}`);
@@ -122,7 +147,7 @@ export class SetList {
 
   /** The screen is up to a second old. Looking first shows a new list, and the log refuses if the item ends after that. */
   private async skip() {
-    const meant = this.shown;
+    const [meant, tick] = [this.shown, this.shownTick];
     try {
       await this.refresh();
     } catch (error) {
@@ -132,6 +157,7 @@ export class SetList {
     // The list runs two seconds ahead of what fans hear, so whoever presses now means the item before.
     if (meant.item > 0 && this.shown!.position_s < 0)
       return toast(`Not done: “${meant.items[meant.item]?.title}” is only about to start.`);
+    if (!(await isSameListSince(tick))) return;
     await this.tell(
       "POST",
       `set-list/skip?item=${meant.item}`,

@@ -1,5 +1,5 @@
 import { beforeEach, expect, test, vi } from "vitest";
-import type { Board, Live, Rect } from "../src/board";
+import type { Board, Live, Part, Rect } from "../src/board";
 import { pronounce, Screen } from "../src/screen";
 import { readOverview } from "../src/overview";
 import { effectOf, SetList } from "../src/set-list";
@@ -41,6 +41,7 @@ function openConsole(): { screen: Screen; board: Board } {
       mayKill: false,
       worstLagMs: 320,
       rulesHalted: false,
+      rulesTrap: false,
     },
     venue: { size: [40, 30], zones: {}, blocks: [DECK, STAGE], heights: [3.6, 2], undersides: [3.3, 0] },
     cast: [],
@@ -165,6 +166,20 @@ test.each([
   expect([element("question-title").textContent, api.call.mock.calls.length]).toEqual([question, 1]);
 });
 
+test.each([
+  ["nobody", 10, ""],
+  ["somebody", -16, "1 person stands where it goes"],
+])("a barrier that is dragged onto %s is asked about as a new one is", async (_, east, words) => {
+  Object.assign(openConsole().board.venue, { blocks: [[20, 4, 22, 6]], heights: [1], undersides: [0] });
+  await point(21, 5);
+  await point(21, 5, east);
+  await press("draft-apply");
+  expect([element("question-words").textContent.split(".")[0], api.call.mock.calls.length]).toEqual([
+    words,
+    1,
+  ]);
+});
+
 test("a chosen player who leaves is said to have, and is shown with their new body once they are back", async () => {
   const { screen } = openConsole();
   const show = async (...bodies: number[]) => {
@@ -267,6 +282,28 @@ test("halted rules turn a green headline into a warning", () => {
   ]);
 });
 
+test.each<[Partial<Live>, Partial<Part>, string, string]>([
+  [{ rulesTrap: true }, {}, "warn", "the show's rules trap"],
+  [{ worstLagMs: null }, {}, "warn", "No tick is final yet"],
+  [
+    { worstLagMs: null, closed: true },
+    { health: "down" },
+    "bad",
+    "director-0, director-1, director-2 are down · No director says that ticks are final · doors closed",
+  ],
+  [{ closed: true }, { alarm: "results differ", health: "draining" }, "bad", "are draining · On time"],
+])("the headline leaves nothing out: %j, with directors %j", (live, directors, tone, words) => {
+  const { screen, board } = openConsole();
+  const gate = board.parts[0]!;
+  screen.showBoard({
+    ...board,
+    parts: [gate, ...[0, 1, 2].map((nth) => ({ ...gate, name: `director-${nth}`, ...directors }))],
+    source: { ...(board.source as Live), ...live },
+  });
+  expect(element("verdict").dataset.tone).toBe(tone);
+  expect(element("verdict").textContent).toContain(words);
+});
+
 test("a cue for the show's rules is not said to show nothing", () => {
   expect(effectOf("rules.match", "1")).toContain("rules take it");
   expect(effectOf("ruler", "1")).toContain("see nothing");
@@ -293,9 +330,15 @@ test.each([
   expect(api.act).toHaveBeenCalledTimes(calls);
 });
 
+function answerWith(set_list: object | null, calls: object[] = []): void {
+  api.ask.mockImplementation(async (path: string) =>
+    path === "calls" ? calls : { tick: 0, cues: [], set_list },
+  );
+}
+
 async function openSetList(position_s: number): Promise<void> {
   const items = ["One", "Two", "Three"].map((title) => ({ title, length_s: 60 }));
-  api.ask.mockResolvedValue({ tick: 0, cues: [], set_list: { items, item: 1, position_s, paused: false } });
+  answerWith({ items, item: 1, position_s, paused: false });
   await new SetList().refresh();
 }
 
@@ -311,6 +354,20 @@ test.each(["set-skip", "set-pause", "set-stop", "doors"])(
       calls.push(api.act.mock.calls.length + api.call.mock.calls.length);
     }
     expect(calls).toEqual([1, 1, 2]);
+  },
+);
+
+test.each(["set-skip", "set-pause", "set-stop", "set-run"])(
+  "%s leaves alone a list that has replaced the one on the screen, though they look alike",
+  async (id) => {
+    const list = { items: [{ title: "One", length_s: 60 }], item: 0, position_s: 1, paused: false };
+    answerWith(list, [{ tick: 1, action: "run a set list of 1 items", refused: null }]);
+    await new SetList().refresh();
+    const file = Object.assign(element("set-file"), { files: ["a list"], click() {} });
+    await press(id);
+    if (id === "set-run") await file.onchange!();
+    expect(api.act).not.toHaveBeenCalled();
+    expect(element("toast").textContent).toContain("another set list");
   },
 );
 
@@ -334,7 +391,7 @@ test("the console replaces a set list only by a button that says so", async () =
     [null, "Run a set list…", "POST"],
     [running, "Replace the set list…", "PUT"],
   ] as const) {
-    api.ask.mockResolvedValue({ tick: 0, cues: [], set_list });
+    answerWith(set_list);
     await screen.refresh();
     expect(element("set-run").textContent).toBe(words);
     const file = Object.assign(element("set-file"), { files: ["a list"], click() {} });

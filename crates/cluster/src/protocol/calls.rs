@@ -166,6 +166,9 @@ pub enum Action {
     Move {
         player: PlayerId,
         to: Area,
+        /// For the record.
+        #[serde(default)]
+        reason: String,
     },
     /// Makes a steward, or gives one a new token.
     Appoint {
@@ -226,8 +229,8 @@ impl Action {
         match (self, recorded) {
             (Action::Ban { player, .. }, Action::Unban { player: theirs })
             | (Action::Unban { player }, Action::Ban { player: theirs, .. }) => player == theirs,
-            (Action::Move { player, .. }, Action::Move { player: theirs, .. }) => {
-                player == theirs && self != recorded
+            (Action::Move { player, to, .. }, Action::Move { player: theirs, to: there, .. }) => {
+                player == theirs && to != there
             }
             (
                 Action::Appoint { name, .. } | Action::Dismiss { name },
@@ -270,6 +273,7 @@ impl Action {
             Action::Ban { message: text, .. }
             | Action::Remove { reason: text, .. }
             | Action::Ban { reason: text, .. }
+            | Action::Move { reason: text, .. }
             | Action::Note(text)
             | Action::Find(Search::Name(text))
             | Action::Move { to: Area::Zone(text), .. }
@@ -321,7 +325,7 @@ impl fmt::Display for Action {
                 if message.is_empty() { Ok(()) } else { write!(f, ", telling them {message:?}") }
             }
             Action::Unban { player } => write!(f, "unban player {}", player.0),
-            Action::Move { player, to } => {
+            Action::Move { player, to, reason } => {
                 write!(f, "move player {} to ", player.0)?;
                 match to {
                     Area::Anywhere => write!(f, "anywhere"),
@@ -333,7 +337,8 @@ impl fmt::Display for Action {
                         let [x, y, z] = [rect.centre().x, rect.centre().y, *z].map(metres);
                         write!(f, "{x:.1}, {y:.1}, {z:.1} m up")
                     }
-                }
+                }?;
+                write!(f, "{}", why(reason))
             }
             Action::TicketKeys(keys) => {
                 write!(f, "accept tickets of the keys")?;
@@ -394,7 +399,7 @@ pub enum Query {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Search {
-    /// Any part of it, in either case.
+    /// Any part of it, in either case, with or without its accents.
     Name(String),
     Player(PlayerId),
     Body(BodyId),

@@ -1,5 +1,6 @@
 //! What operators' and stewards' calls do to the control group's state, and how they are answered.
 
+use icu_normalizer::DecomposingNormalizerBorrowed;
 use quayside_cluster::protocol::calls::{
     Action, CALLS_REMEMBERED, Call, CallError, CallRecord, Caller, Found, MOST_FOUND, MOST_LISTED, Query,
     Reply, Request, Sanction, Search,
@@ -21,6 +22,8 @@ const MOST_PLACES_TRIED: u32 = 1024;
 
 /// How many of the latest calls are searched for a name. A seal waits for that search.
 const NAMES_RECALLED: usize = 256;
+/// Unicode's combining diacritical marks.
+const ACCENTS: std::ops::RangeInclusive<char> = '\u{300}'..='\u{36f}';
 
 impl ControlState {
     /// None for a call that has yet to be logged.
@@ -309,15 +312,16 @@ impl ControlState {
     }
 }
 
-/// Some letters have two small forms, as sigma does, or two capitals, as sharp s does, so it takes both steps. The dot that
-/// Turkish has on a capital I is left out, so that all four of its forms are one.
+/// Some letters have two small forms, as sigma does, or two capitals, as sharp s does, so it takes both steps. Accents are
+/// left out, and with them the dot that Turkish has on a capital I, so that all four of its forms are one.
 fn fold_case(name: &str, folded: &mut String) {
     folded.clear();
     if name.is_ascii() {
         folded.push_str(name);
         return folded.make_ascii_uppercase();
     }
-    let small = name.chars().flat_map(char::to_lowercase).filter(|&it| it != '\u{307}');
+    let letters = DecomposingNormalizerBorrowed::new_nfd().normalize_iter(name.chars());
+    let small = letters.filter(|it| !ACCENTS.contains(it)).flat_map(char::to_lowercase);
     folded.extend(small.flat_map(char::to_uppercase));
 }
 
@@ -331,6 +335,9 @@ mod tests {
             ["ẞ", "ß"],
             ["İpek Işık", "ipek IŞIK"],
             ["Ada", "aDA"],
+            ["Ève", "eve"],
+            ["Jose\u{301}", "JOSÉ"],
+            ["Νίκος", "ΝΙΚΟΣ"],
         ];
         for pair in pairs {
             let [mut one, mut other] = [String::new(), String::new()];

@@ -61,7 +61,7 @@ fn a_move_gives_up_long_before_it_has_searched_a_whole_area_for_ground() {
     let (lattice, mut state) = (Lattice::new(&venue, all), with_a_steward(venue));
     let mut cursor = 1;
     assert!(lattice.deal(&mut cursor).is_some() && cursor > 2000, "the corner is found in {cursor} tries");
-    let action = Action::Move { player: PlayerId(1), to: Area::Rect(all) };
+    let action = Action::Move { player: PlayerId(1), to: Area::Rect(all), reason: String::new() };
     assert_eq!(commit(&mut state, &call(1, Request::Act(action))), Err(CallError::NoGround));
 }
 
@@ -107,7 +107,11 @@ fn a_move_to_where_there_is_no_floor_does_not_blame_a_zone_on_another() {
     let mut state = with_a_steward(venue);
     let refusals = [(1, 0), (2, 8 * metre)].map(|(id, z)| {
         let to = Area::Floor(Bounds::from_metres([9.0, 9.0, 10.0, 10.0]), z);
-        commit(&mut state, &call(id, Request::Act(Action::Move { player: PlayerId(1), to }))).unwrap_err()
+        commit(
+            &mut state,
+            &call(id, Request::Act(Action::Move { player: PlayerId(1), to, reason: String::new() })),
+        )
+        .unwrap_err()
     });
     assert_eq!(refusals, [CallError::NotAdmitted, CallError::NoGround]);
 }
@@ -119,11 +123,22 @@ fn a_move_into_a_zone_that_does_not_admit_the_player_says_so() {
     let (mut state, point) = (with_a_steward(venue), Area::Rect(Bounds::from_metres([9.0, 9.0, 10.0, 10.0])));
     let refusals =
         [(1, Area::Zone("stage".into())), (2, point), (3, Area::Zone("attic".into()))].map(|(id, to)| {
-            commit(&mut state, &call(id, Request::Act(Action::Move { player: PlayerId(1), to }))).unwrap_err()
+            commit(
+                &mut state,
+                &call(id, Request::Act(Action::Move { player: PlayerId(1), to, reason: String::new() })),
+            )
+            .unwrap_err()
         });
     assert_eq!(refusals, [CallError::NotAdmitted, CallError::NotAdmitted, CallError::NoGround]);
 
-    let old = call(4, Request::Act(Action::Move { player: PlayerId(1), to: Area::Zone("stage".into()) }));
+    let old = call(
+        4,
+        Request::Act(Action::Move {
+            player: PlayerId(1),
+            to: Area::Zone("stage".into()),
+            reason: String::new(),
+        }),
+    );
     state.apply(&ControlEntry {
         calls: vec![old.clone()],
         precedes_format_6: true,

@@ -319,7 +319,7 @@ fn any_action(rng: &mut Rng, player: PlayerId) -> Action {
         2 => Action::Remove { player, reason: String::new() },
         3 => Action::Ban { player, reason: String::new(), message: String::new() },
         4 | 5 => Action::Unban { player },
-        6 => Action::Move { player, to: Area::Rect(any_rect(rng)) },
+        6 => Action::Move { player, to: Area::Rect(any_rect(rng)), reason: String::new() },
         _ => {
             let mut venue = Venue::plaza();
             venue.blocks.truncate(rng.usize(..4));

@@ -178,7 +178,7 @@ fn a_venue_that_no_file_could_describe_is_refused_even_from_a_director() {
 fn calls_that_are_answered_just_before_a_stop_are_in_what_an_upgrade_reads() {
     let mut rig = Rig::small(1).with_players(1);
     let venue = Venue { blocks: Vec::new(), ..Venue::plaza() };
-    let moved = Action::Move { player: PlayerId(0), to: Area::Zone("east".into()) };
+    let moved = Action::Move { player: PlayerId(0), to: Area::Zone("east".into()), reason: String::new() };
     for (id, action) in (1..).zip([Action::Venue(venue.clone()), moved]) {
         rig.witness.call(Call::by_operator(id, action));
     }
@@ -205,7 +205,7 @@ fn a_straggler_is_moved_once_and_never_by_a_sighting_from_before_a_stewards_move
     let bodies = [0, 1].map(|player| rig.witness.admitted(player).body);
     let on_stage = |body| Straggler { body, place: Place::from_metres(100.0, 5.0), elevation: units(2.0) };
     let seen = rig.witness.history.ordered();
-    rig.operate(Action::Move { player: PlayerId(0), to: Area::Zone("east".into()) });
+    rig.operate(Action::Move { player: PlayerId(0), to: Area::Zone("east".into()), reason: String::new() });
     for seen in [seen - 1, seen] {
         let stragglers = (seen, bodies.map(on_stage).into());
         rig.decree(DIRECTOR, Proposal::Plan(Plan { stragglers, ..Plan::default() }));

@@ -399,7 +399,7 @@ fn a_player_who_is_removed_or_banned_between_two_bodies_is_told_so_and_keeps_no_
 #[test]
 fn a_player_who_is_moved_between_two_bodies_is_moved_with_the_new_one() {
     let mut rig = between_two_bodies(false);
-    let action = Action::Move { player: PLAYER, to: Area::Zone("west".into()) };
+    let action = Action::Move { player: PLAYER, to: Area::Zone("west".into()), reason: String::new() };
     let call = Call { made: Some(rig.now), ..Call::by_operator(1, action) };
     // As a director does.
     for _ in 0..10 {

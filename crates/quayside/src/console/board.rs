@@ -24,8 +24,19 @@ pub struct Board {
 #[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "camelCase", rename_all_fields = "camelCase")]
 pub enum Source {
-    Live { closed: bool, overloaded: bool, may_kill: bool, worst_lag_ms: Option<f64>, rules_halted: bool },
-    Recording { first: Tick, last: Tick },
+    Live {
+        /// None while no part that answers knows.
+        closed: Option<bool>,
+        overloaded: bool,
+        may_kill: bool,
+        worst_lag_ms: Option<f64>,
+        rules_halted: bool,
+        rules_trap: bool,
+    },
+    Recording {
+        first: Tick,
+        last: Tick,
+    },
 }
 
 /// In metres.

@@ -1,5 +1,6 @@
 //! Puts the parts' events together by tick. They may come in any order, live or from a record.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use quayside_cluster::protocol::address::Group;
@@ -20,6 +21,8 @@ pub struct Chronicle {
     ticks: BTreeMap<Tick, Passage>,
     served: BTreeMap<(Time, Address), Verdicts>,
     news: BTreeSet<(Time, String)>,
+    /// News from the log's record of calls, the latest first.
+    logged: Vec<(Tick, String)>,
 }
 
 /// A tick waits for every group and every lot, but only for the first to speak for each.
@@ -47,7 +50,7 @@ pub struct Past {
     /// What the gates said in the second before some tick.
     verdicts: Vec<(Tick, Verdicts)>,
     /// The latest first.
-    news: Vec<(Tick, String)>,
+    pub news: Vec<(Tick, String)>,
 }
 
 impl Chronicle {
@@ -89,6 +92,13 @@ impl Chronicle {
         self.news.insert((at, news));
     }
 
+    /// `news` is all that the log has from the tick `first` on, the latest first.
+    pub fn report_logged(&mut self, first: Tick, mut news: Vec<(Tick, String)>) {
+        news.extend(self.logged.drain(..).filter(|&(tick, _)| tick < first));
+        news.truncate(MOST_NEWS);
+        self.logged = news;
+    }
+
     pub fn start_of(&self, tick: Tick) -> Option<Time> {
         self.schedules.range(..=tick).next_back().map(|(_, schedule)| schedule.start_of(tick))
     }
@@ -118,6 +128,9 @@ impl Chronicle {
         let [from, to] = [first, last.next()].map(|tick| self.start_of(tick).unwrap_or_default());
         let served = self.served.iter().filter(|((at, _), _)| (from..to).contains(at));
         let news = self.news.iter().rev().skip_while(|(at, _)| *at >= to).take(MOST_NEWS);
+        let mut news = Vec::from_iter(news.map(|(at, words)| (self.tick_at(*at), words.clone())));
+        news.extend_from_slice(&self.logged);
+        news.sort_by_key(|&(tick, _)| Reverse(tick));
         let stages = passages().scan(0, |shards, (tick, passage)| {
             // Only a new generation can have fewer, and it begins with a schedule.
             let so_far = if self.schedules.contains_key(&tick) { 0 } else { *shards };
@@ -130,7 +143,7 @@ impl Chronicle {
             rollback: passages().map(|(_, passage)| passage.depth).collect(),
             handoffs: passages().map(|(_, passage)| passage.handoffs).collect(),
             verdicts: served.map(|(&(at, _), &verdicts)| (self.tick_at(at), verdicts)).collect(),
-            news: news.map(|(at, words)| (self.tick_at(*at), words.clone())).collect(),
+            news,
         }
     }
 

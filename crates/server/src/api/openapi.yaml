@@ -89,6 +89,7 @@ paths:
                   oneOf:
                     - { type: string, description: A zone's name }
                     - { type: array, items: { type: number }, minItems: 2, maxItems: 3, description: "x and y in metres, and the floor's height if not the lowest" }
+                reason: { type: string, description: For the record. At most 200 bytes }
       responses: *acted
   /bans:
     get:

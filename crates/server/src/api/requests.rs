@@ -73,6 +73,8 @@ struct Keys {
 #[serde(deny_unknown_fields)]
 struct Move {
     to: Destination,
+    #[serde(default)]
+    reason: String,
 }
 
 #[derive(Deserialize)]
@@ -130,7 +132,8 @@ pub fn read(
             Action::Remove { player: player(id)?, reason: json::<Why>(request)?.reason }
         }
         ("POST", ["players", id, "move"]) => {
-            Action::Move { player: player(id)?, to: json::<Move>(request)?.to.into() }
+            let Move { to, reason } = json(request)?;
+            Action::Move { player: player(id)?, to: to.into(), reason }
         }
         ("PUT", ["bans", id]) => {
             let Ban { reason, message } = json(request)?;

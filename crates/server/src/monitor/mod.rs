@@ -124,6 +124,7 @@ impl Monitor {
             monitor.vitals().broadcast.clone_from(&config.broadcast);
         }
         monitor.vitals().status.build = build.to_string();
+        monitor.vitals().status.started = quayside_host::clock::wall_time();
         let vitals = Arc::downgrade(&monitor.vitals);
         machine::watch(launch, move |machine| {
             let Some(vitals) = vitals.upgrade() else { return false };

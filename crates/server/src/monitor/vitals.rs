@@ -126,6 +126,9 @@ pub struct Status {
     /// Why this part's machine cannot run those rules.
     #[serde(default)]
     pub cannot_run_rules: Option<String>,
+    /// When its process began, by its machine's wall clock.
+    #[serde(default)]
+    pub started: Time,
     /// Used by its process so far.
     pub cpu_s: f64,
     #[serde(default)]

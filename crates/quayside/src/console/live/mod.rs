@@ -2,6 +2,7 @@
 //! many pages than for one.
 
 mod callers;
+mod changes;
 mod crowd;
 mod elevations;
 mod watch;

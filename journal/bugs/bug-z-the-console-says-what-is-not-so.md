@@ -11,7 +11,7 @@ An independent test found these in Chromium, on `quayside demo` with 60 bots. Mo
 | Z8 | A part that was restarted at once left no trace | It was ready at both looks | A status has `started` |
 | Z9 | Rules that trapped in every tick gave no warning | Only `is_halted` was read | A count of traps that has risen in the last 5 s is a warning, and news |
 | Z10 | The rate's field was empty after a reload, and the button lifted the limit | Nothing filled it | It follows the rate in force until somebody types in it |
-| Z11 | A barrier could be dragged onto the crowd with no question | Only the place that it left was checked | Both are |
+| Z11 | A barrier could be dragged onto the crowd with no question | Only the place that it left was checked | Both are, and Undo asks too |
 | Z13 | The reason for a move was dropped | `Action::Move` had none | It has, and so has the API's call |
 
 With them: a block whose number has gone with another's removal is refused as "somebody else has changed the venue"; a long announcement or cue is refused at its field; advice about `Idempotency-Key` is kept from people; a search ignores accents; and a list that is cut at 1,000 says so.
@@ -20,7 +20,7 @@ With them: a block whose number has gone with another's removal is refused as "s
 
 - **Z6: look at the parts all the time.** That asks hundreds of monitors each second for nobody, and a console that is started later would still lack the changes.
 - **Z6: have each page read the record.** It is up to 1,000 calls, copied on the thread that seals. So the console's program reads it, once for all pages, and on a thread of its own: the board matters most just when the log is away.
-- **Z7: compare the lists' items.** The same file run again looks alike. A condition in the log, as `SkipItem` has, would need an identity for each run in the stored cue sheet. The check leaves one round trip in which a list can still be replaced unseen.
+- **Z7: compare the lists' items.** The same file run again looks alike. A condition in the log, as `SkipItem` has, would need an identity for each run in the stored cue sheet. The check leaves one round trip in which a list can still be replaced unseen. That is open: `a Stop leaves alone a list that was started while the call was on its way` is expected to fail.
 - **Z8: watch `cpu_s` fall.** It need not, after a gap.
 
 ## Tests

@@ -1,4 +1,4 @@
-import { UNITS_PER_METRE } from "quayside-client";
+import { HEADROOM, UNITS_PER_METRE } from "quayside-client";
 import { act, ask, call, fetchBoard, naming, type Player } from "./api";
 import type { FloorPlan, Picked, Rebuild, Rect } from "./board";
 import type { Point } from "./camera";
@@ -159,13 +159,18 @@ export class Barriers {
     await this.apply({ add: { rect } });
   }
 
+  /** About those whom a block would land on. One that is overhead lands on nobody who is on the ground. */
+  private warningAt(rect: Rect, { underside }: Block, occupants: Occupants): string {
+    const riders = new Set(occupants.riders);
+    const covered = this.bodiesIn(rect).filter(({ body }) => !riders.has(body)).length;
+    if (covered === 0 || underside >= HEADROOM) return "";
+    return `${people(covered)} where it goes. Whoever it lands on will be eased out.`;
+  }
+
   private async move(of: Block, movedTo: Rect) {
     const occupants = await this.occupantsOf(of);
     if (!occupants) return;
-    const riders = new Set(occupants.riders);
-    const covered = this.bodiesIn(movedTo).filter(({ body }) => !riders.has(body)).length;
-    const landing = covered ? `${people(covered)} where it goes. Whoever it lands on will be eased out.` : "";
-    const warning = `${warningOf(occupants)} ${landing}`.trim();
+    const warning = `${warningOf(occupants)} ${this.warningAt(movedTo, of, occupants)}`.trim();
     if (warning && !(await isConfirmed(`Move ${of.name}?`, warning, "Move it"))) return;
     if (await this.apply({ move: { ...of.picked, rect: movedTo } }))
       this.remember({ of, movedTo, words: `Move ${of.name} back`, occupants });
@@ -192,7 +197,10 @@ export class Barriers {
   }
 
   private async undo() {
-    const last = this.undoings.pop()!;
+    const last = this.undoings.at(-1)!;
+    const warning = this.warningAt(last.of.picked.was, last.of, last.occupants);
+    if (warning && !(await isConfirmed(`${last.words}?`, warning, "Undo it"))) return;
+    this.undoings.splice(this.undoings.indexOf(last), 1);
     byId("undo").hidden = true;
     this.propose(undefined);
     const { of, movedTo, occupants } = last;

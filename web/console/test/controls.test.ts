@@ -180,6 +180,15 @@ test.each([
   ]);
 });
 
+test("Undo asks before it puts a block back on somebody who did not stand on it", async () => {
+  openConsole();
+  api.fetchElevations.mockResolvedValue({ tick: 0, bodies: [], fallen: [] });
+  await point(8, 8);
+  await press("draft-remove");
+  await press("undo");
+  expect(element("question-words").textContent).toContain("1 person stands where it goes");
+});
+
 test("a chosen player who leaves is said to have, and is shown with their new body once they are back", async () => {
   const { screen } = openConsole();
   const show = async (...bodies: number[]) => {

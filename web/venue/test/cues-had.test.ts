@@ -4,7 +4,7 @@ import type { FromWorker, ToWorker } from "../src/net/messages.js";
 
 test("the cues of a player who was shown out are given to the next page's client, and to no later one", async () => {
   const [stored, sent] = [new Map<string, string>(), [] as ToWorker[]];
-  const worker = { postMessage: (it: ToWorker) => sent.push(it), onmessage(_: { data: FromWorker }) {} };
+  const worker = { postMessage: (it: ToWorker) => sent.push(it), onmessage(_event: { data: FromWorker }) {} };
   onTestFinished(() => void vi.unstubAllGlobals());
   vi.stubGlobal("Worker", function () {
     return worker;

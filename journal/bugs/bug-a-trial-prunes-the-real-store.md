@@ -14,8 +14,10 @@
 | Accept a new setting if the schedule has not restarted | An archive can hear the old schedule just after a cold start |
 | Accept it with each new generation | To try out an upgrade is what trials are for |
 
-A store of an earlier release has no record. If it has been pruned before, the first archive's setting is taken. Otherwise it keeps all, and `status` asks for a `claim`.
+A store of an earlier release has no record, and takes the first archive's setting. So a trial of that one upgrade, from snapshots and with a shorter setting, can still prune it.
+At first such a store kept all until a `claim`, unless it had been pruned before. An independent test showed that an ordinary upgrade then ended `when_full = "prune"`, and the store filled (BO1). That was the likelier harm.
+A record is also written to a full store, out of the reserve for `prune`.
 
-**Test.** `a_shared_store_keeps_less_only_on_an_operators_word_and_more_on_any_archives`.
+**Test.** `a_shared_store_keeps_less_only_on_an_operators_word_and_more_on_any_archives` and `a_store_of_an_earlier_release_keeps_its_clusters_setting_and_takes_a_new_one_though_it_is_full`.
 
 **Cost.** To keep less by editing the file and restarting now takes a `claim` too. A trial whose file keeps more stops the real cluster's pruning until the `claim` that its fork needs anyway.

@@ -76,6 +76,10 @@ impl Options {
         })
         .map_err(cannot)?;
         let (ours, stored) = (&state.lineage, state.head.stored());
+        // A full store takes no claim until it has been pruned.
+        if history.claim().is_ok_and(|claim| claim.is_some_and(|it| it.is_of(ours))) {
+            agree_to_its_retention(&operator.config)?;
+        }
         let is_ours = |tick, link| self.same_history || operator.has_stored(tick, link);
         let claimed = history.hand_to(ours, state.head.into(), is_ours).map_err(cannot)?;
         println!("{place} is now claimed by {ours}.");

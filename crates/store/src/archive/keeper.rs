@@ -95,7 +95,11 @@ impl StoreKeeper {
         self.uploader.deliver(&self.outbox, &history, &upload.lineage)?;
         let shipped = self.uploader.ship(&history, upload);
         // Also after a failure, which may be for want of room.
-        self.nudge_pruner(&upload.lineage, upload.after);
+        // One that has started on a full store has yet to find out whether it is live. The pruner looks for itself.
+        let may_be_live = self.uploader.is_live() || (shipped.is_err() && self.uploader.own_line().is_none());
+        if may_be_live {
+            self.nudge_pruner(&upload.lineage, upload.after);
+        }
         let head = shipped?;
         if self.uploader.is_live() {
             self.note_uptime(&history, (upload.tick_logs[0].tick_events.tick, upload.last()));
@@ -130,7 +134,9 @@ impl StoreKeeper {
             self.uploader.open_copy(&whole, &tend.lineage, tend.head, tend.freshness)?;
         self.follow_the_uploader();
         self.awaits_an_opening = !tend.has_all_openings;
-        self.nudge_pruner(&tend.lineage, tend.head);
+        if self.uploader.is_live() {
+            self.nudge_pruner(&tend.lineage, tend.head);
+        }
         let ended = self.own_copy.end();
         let tended = self.own_copy.tend(&history, &claim, has_head, tend)?;
         if let Some(newest) = tend.received.0.iter().map(|(file, _)| file.tick).max().filter(|&it| it > ended)
@@ -151,7 +157,7 @@ impl StoreKeeper {
     }
 
     fn nudge_pruner(&self, ours: &Lineage, head: Head) {
-        if let Some(pruner) = self.pruner.as_ref().filter(|_| self.uploader.is_live()) {
+        if let Some(pruner) = &self.pruner {
             pruner.nudge(Nudge { ours: *ours, head, awaits_an_opening: self.awaits_an_opening });
         }
     }

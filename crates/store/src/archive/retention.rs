@@ -16,29 +16,23 @@ struct Record {
 }
 
 impl History {
-    /// If the record is lost or damaged, all is kept.
+    /// Until there is a sound record, all is kept.
     pub(super) fn agreed_retention(&self) -> Result<Retention, HistoryError> {
         Ok(self.recorded_retention()?.unwrap_or_default())
     }
 
-    /// On an operator's word.
+    /// On an operator's word. They may be giving it because the store is full, and its reserve is for just that.
     pub fn agree_to(&self, retention: Retention) -> Result<(), HistoryError> {
-        self.wait(self.put_with(
-            NAME,
-            &sealed::write(&Record { history: retention }),
-            PutMode::Overwrite.into(),
-        ))
+        let bytes = sealed::write(&Record { history: retention });
+        let put = || self.wait(self.put_with(NAME, &bytes, PutMode::Overwrite.into()));
+        put().or_else(|_| self.give_up_reserve().and_then(|()| put()))
     }
 
-    /// For an archive of the live cluster, with what its file says. That is taken as it is if the cluster has just begun
-    /// this history, or if an earlier release, which kept no record, has pruned it.
-    pub(super) fn offer_retention(&self, own: Retention, has_begun: bool) -> Result<(), HistoryError> {
+    /// For an archive of the live cluster, with what its file says. A store that has no record is new, or has just been taken
+    /// over from an earlier release by an operator's command. It is given that setting as it is.
+    pub(super) fn offer_retention(&self, own: Retention) -> Result<(), HistoryError> {
         let recorded = self.recorded_retention()?;
-        let agreed = match recorded {
-            Some(recorded) => recorded.or_more(own),
-            None if has_begun || self.cut()?.is_some() => own,
-            None => Retention::default(),
-        };
+        let agreed = recorded.map_or(own, |it| it.or_more(own));
         if recorded == Some(agreed) { Ok(()) } else { self.agree_to(agreed) }
     }
 

@@ -43,8 +43,8 @@ pub struct Uploader {
     store_has_stayed: bool,
     /// Until they have been noted.
     whereabouts: Option<Whereabouts>,
-    /// What the cluster's file says, until a shared store has been offered that, and whether this cluster began its history.
-    retention: Option<(Retention, bool)>,
+    /// What the cluster's file says, until a shared store has been offered that.
+    retention: Option<Retention>,
     links: Option<StoredLinks>,
     last_stored: Option<LastStored>,
     /// As the archive's folder had it at the start.
@@ -142,7 +142,7 @@ impl Uploader {
             is_copied_with_its_store,
             store_has_stayed,
             whereabouts,
-            retention: (self.sharing == Sharing::Shared).then_some((config.history, false)),
+            retention: (self.sharing == Sharing::Shared).then_some(config.history),
             links,
             last_stored,
             stamped: Stamp::lineage_in(folder),
@@ -420,10 +420,7 @@ impl Uploader {
         self.note_end(&view, ours, shipment.segments().last().filter(|_| self.standing.0));
         if self.is_live() {
             self.note_whereabouts(ours);
-            self.retention.take_if(|(own, has_begun)| {
-                *has_begun |= head.tick == Tick::OPENING;
-                history.offer_retention(*own, *has_begun).is_ok()
-            });
+            self.retention.take_if(|own| history.offer_retention(*own).is_ok());
         }
 
         let head = shipment.end.1;

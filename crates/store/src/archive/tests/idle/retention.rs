@@ -301,10 +301,11 @@ fn a_shared_store_keeps_less_only_on_an_operators_word_and_more_on_any_archives(
         (hall.read_through().unwrap()[0].0, trouble.is_some_and(|it| it.contains("quayside claim")))
     };
     assert_eq!(first_after_a_round(), (1, true));
-    hall.history.offer_retention(KEEPS_NOTHING, false).unwrap();
+    hall.history.offer_retention(Retention::default()).unwrap();
+    hall.history.offer_retention(KEEPS_NOTHING).unwrap();
     assert_eq!(first_after_a_round(), (1, true));
     hall.history.agree_to(KEEPS_NOTHING).unwrap();
-    hall.history.offer_retention(Retention { keep_for: "1d".parse().ok(), ..KEEPS_NOTHING }, false).unwrap();
+    hall.history.offer_retention(Retention { keep_for: "1d".parse().ok(), ..KEEPS_NOTHING }).unwrap();
     assert_eq!(first_after_a_round(), (1, true));
     hall.history.agree_to(KEEPS_NOTHING).unwrap();
     assert_eq!(first_after_a_round(), (1501, false));
@@ -353,4 +354,17 @@ fn a_copy_makes_no_cut_while_it_awaits_the_opening_of_its_generation() {
         assert_eq!(hall.take_a_round_as(sharing, KEEPS_NOTHING, store.path()), Pruning::default());
         assert_eq!(hall.history.cut().unwrap(), cut);
     }
+}
+
+#[test]
+fn a_store_of_an_earlier_release_keeps_its_clusters_setting_and_takes_a_new_one_though_it_is_full() {
+    let Some((_mount, store)) = small_disk() else { return };
+    let mut hall = Hall::in_folder(&store);
+    hall.have_a_visit().unwrap();
+    hall.history.keep_reserve(0).unwrap();
+    hall.history.offer_retention(KEEPS_NOTHING).unwrap();
+    assert_eq!(hall.history.agreed_retention().unwrap(), KEEPS_NOTHING);
+    leave_free(&store, 0);
+    hall.history.agree_to(MAKES_ROOM).unwrap();
+    assert_eq!(hall.history.agreed_retention().unwrap(), MAKES_ROOM);
 }

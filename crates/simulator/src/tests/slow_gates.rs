@@ -40,11 +40,11 @@ fn assert_none_late_after(seconds: u64, shows: &[Summary]) {
     }
 }
 
-/// Not every show has one, and any change deals them anew.
+/// About one show in fifteen has one, and any change deals them anew. So this looks until one does.
 #[test]
 #[should_panic(expected = "were late")]
 fn two_gates_that_lose_half_their_time_cost_no_tick_after_three_seconds() {
-    (0..30).step_by(3).for_each(|first| assert_none_late_after(3, &shows(first..first + 3, two_bad_gates)));
+    (0..150).step_by(3).for_each(|first| assert_none_late_after(3, &shows(first..first + 3, two_bad_gates)));
 }
 
 #[test]

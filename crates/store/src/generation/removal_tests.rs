@@ -68,7 +68,8 @@ fn a_restores_last_sync_leaves_a_note_to_go_on_from_and_no_key_in_it() {
     let (home, size) = (Home(top.path().into()), Size::for_this_computer(4, 100));
     let mut config = Config::new(home.config(), size.layout());
     config.place(size, Ports::on_hosts(&["a"; 4].map(String::from), 7000)).unwrap();
-    fs::create_dir_all(handover::draft(&home).join("control-0")).unwrap();
+    let disks = Vec::from_iter(config.parts.keys().filter(|it| it.has_disk()).map(|it| it.to_string()));
+    disks.iter().for_each(|it| fs::create_dir_all(handover::draft(&home).join(it)).unwrap());
     let handover = Handover {
         lineage: Lineage::default(),
         source: ("store".into(), false),
@@ -80,5 +81,7 @@ fn a_restores_last_sync_leaves_a_note_to_go_on_from_and_no_key_in_it() {
     handover.finish_on(&Files::over(synced.clone()), &home).unwrap();
     let left = synced.1.lock().unwrap();
     assert!(left.contains("the report") && !left.contains("a secret"), "{left}");
-    assert_eq!(Files::real().list(&home.disks()).unwrap(), [home.disks().join("control-0")]);
+    let mut folders = Vec::from_iter(disks.iter().map(|it| home.disks().join(it)));
+    folders.sort();
+    assert_eq!(Files::real().list(&home.disks()).unwrap(), folders);
 }

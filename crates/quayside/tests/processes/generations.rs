@@ -19,7 +19,7 @@ use quayside_world::{Body, BodyId, Place, StateSum, Tick, Venue, World, metres};
 
 use crate::operator::operate;
 use crate::stewards::{join, reason};
-use crate::up::{Up, act, final_state};
+use crate::up::{Up, act, final_state, timed_final_state};
 use crate::worlds::{archived, contents, copy, refusal};
 use crate::{PATIENCE, PROGRAM, quayside, take_turn, wait_until};
 
@@ -75,12 +75,18 @@ pub fn run<T>(story: impl Future<Output = T>) -> T {
 
 /// A player's body as they find it on coming back, and the tick of an input that they then make.
 fn visit(up: &Up, player: u64) -> (Body, Tick) {
+    let ((_, found), acted) = timed_visit(up, player);
+    (found, acted)
+}
+
+/// With the tick in which they find it so.
+fn timed_visit(up: &Up, player: u64) -> ((Tick, Body), Tick) {
     run(async {
         let (mut client, body) = up.join_as(player).await.unwrap();
-        let found = final_state(&mut client, body, Tick::OPENING).await;
+        let (at, found) = timed_final_state(&mut client, body, Tick::OPENING).await;
         let acted = act(&client).await;
         assert!(final_state(&mut client, body, acted).await.last_input() > found.last_input());
-        (found, acted)
+        ((at, found), acted)
     })
 }
 
@@ -88,13 +94,14 @@ fn apart(a: Place, b: Place) -> f64 {
     metres(a.x - b.x).hypot(metres(a.y - b.y))
 }
 
-/// A body that ended a generation as it was `then` slides to a halt in the next, and is `found` exactly on that path.
-fn assert_goes_on(then: Body, found: Body) {
-    let mut world =
-        World::restore(Tick::OPENING, Default::default(), Venue::plaza(), vec![then.carried_on()]);
-    let path =
-        Vec::from_iter((0..150).map(|_| (world.bodies()[0].place(), world.step(Default::default())).0));
-    assert!(path.contains(&found.place()), "{found:?} does not go on from {then:?}");
+/// A body that ended a generation as it was `then` slides to a halt in the next, and is `found` exactly where that leaves it.
+fn assert_goes_on(then: Body, opening: Tick, (at, found): (Tick, Body)) {
+    assert_eq!(then.carried_on().velocity(), then.velocity());
+    let mut world = World::restore(opening, Default::default(), Venue::plaza(), vec![then.carried_on()]);
+    while world.tick() < at {
+        world.step(Default::default());
+    }
+    assert_eq!(found.place(), world.bodies()[0].place(), "{found:?} does not go on from {then:?}");
     assert_eq!((found.id, found.last_input()), (then.id, then.last_input()));
 }
 
@@ -544,8 +551,8 @@ fn a_world_whose_disks_are_gone_goes_on_from_its_store_and_can_then_be_upgraded(
     let whole = History::in_folder(&store).unwrap().segments().unwrap().pop().unwrap().0;
     assert!(said.contains(&format!("whole up to tick {whole}.")), "{said}");
     let (up, then) = (Up::start(&new, 3), replayed(&store, first.id, whole.next()));
-    let (found, acted) = visit(&up, 7);
-    assert_goes_on(then, found);
+    let ((at, found), acted) = timed_visit(&up, 7);
+    assert_goes_on(then, last_opening(&new), (at, found));
     assert!(apart(found.place(), first.place()) > 0.5, "it never moved");
     assert!(last_opening(&new) > heard_of && visit(&up, 9).0.id > latecomer.id, "a number was used again");
     up.stop(Signal::INT);
@@ -553,10 +560,10 @@ fn a_world_whose_disks_are_gone_goes_on_from_its_store_and_can_then_be_upgraded(
 
     succeed(&new, "upgrade --data show --shards 2");
     let (up, opening) = (Up::start(&new, 2), last_opening(&new));
-    let (again, _) = visit(&up, 7);
+    let ((at, again), _) = timed_visit(&up, 7);
     up.stop(Signal::INT);
     let then = replayed(&new.join("show"), first.id, opening);
-    assert_goes_on(then, again);
+    assert_goes_on(then, opening, (at, again));
     assert!(opening > acted && again.last_input() > found.last_input());
 
     // With a hole and no checkpoint after it, it is whole only as far as that. And a store that is taken over shuts the

@@ -12,7 +12,7 @@ use quayside_log::Remains;
 use quayside_operations::launcher::Signal;
 use quayside_store::archive::{History, Kind, Unpacked};
 use quayside_store::log::EngineDisk;
-use quayside_wire::{Answer, Reason};
+use quayside_wire::{Answer, PlayerId, Reason};
 use quayside_world::{Body, BodyId, Digest, InputNumber, Rules, TICKS_PER_SECOND, Tick};
 use tempfile::TempDir;
 
@@ -112,16 +112,26 @@ fn assert_opens_as(world: &Released, theirs: &Path, ours: &Path, old: &Path) -> 
     // The releases before af424dcd kept no memos for players. From now on they are kept, if the world has rules.
     let mut ours = seen(ours);
     let kept_memos = expected.3.memos.loaded().is_some();
-    // Every release kept a ticket's reward in its profile, and ours is on record instead.
-    for (body, profile) in &expected.3.profiles {
-        assert!(!ours.3.memos.would_give(expected.3.players[body], profile.reward));
+    // Every release kept a ticket's reward in its profile or with the last visit, and ours is on record instead.
+    let [mut our_memos, mut their_memos] =
+        [&ours.3.memos, &expected.3.memos].map(|it| serde_json::to_value(it).unwrap());
+    for (body, profile) in &mut expected.3.profiles {
+        assert!(!ours.3.memos.would_give(expected.3.players[body], std::mem::take(&mut profile.reward)));
     }
-    expected.3.move_to(Tick::OPENING, ended.world(), &ended.show().state);
-    expected.3.programme = Default::default();
+    for (player, visit) in their_memos["players"].as_object_mut().unwrap() {
+        for reward in std::mem::take(visit["rewards"].as_array_mut().unwrap()) {
+            let reward = serde_json::from_value(reward).unwrap();
+            assert!(!ours.3.memos.would_give(PlayerId(player.parse().unwrap()), reward));
+        }
+    }
+    // The releases' rules had been given them all.
+    assert_eq!(our_memos["rewards"].take()["owed"], serde_json::json!({}));
+    their_memos["rewards"].take();
     assert_eq!(ours.3.memos.loaded().is_some(), ended.show().state.is_some());
-    if !kept_memos {
-        (ours.3.memos, expected.3.memos) = Default::default();
+    if kept_memos {
+        assert_eq!(our_memos, their_memos);
     }
+    (ours.3.memos, expected.3.memos) = Default::default();
     assert_eq!(ours, expected);
     ended.world().digest()
 }

@@ -216,7 +216,14 @@ fn assert_is_upgraded_whole(world: &Released) {
         let mut residents = file.register().unwrap().0;
         // The memos have the rewards, and have been compared.
         residents.profiles.values_mut().for_each(|profile| profile.reward = 0);
-        quayside_log::Residents { memos: Default::default(), ..residents }
+        // No release noted the version in which a cue last changed.
+        let mut programme = serde_json::to_value(&residents.programme).unwrap();
+        let version = programme["sheet"]["version"].as_u64().unwrap();
+        for posted in programme["sheet"]["posted"].as_array_mut().unwrap() {
+            assert!(std::mem::replace(&mut posted["revised"], 0.into()).as_u64().unwrap() <= version);
+        }
+        let programme = serde_json::from_value(programme).unwrap();
+        quayside_log::Residents { memos: Default::default(), programme, ..residents }
     };
     assert_eq!(exactly(&ours), exactly(&theirs));
     // Had an archive stored a segment without the log's hearing of that, any other bytes would seem another course.

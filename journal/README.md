@@ -59,6 +59,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [A wrong result](a-wrong-result.md): why a checkpoint waits for a second lane, and a tick does not.
 - [Work that was repeated](work-that-was-repeated.md): a director's announcements and assignments, made once.
 - [One way to recover](one-way-to-recover.md): every loss is mended from the kept checkpoint.
+- [Checkpoints that need no archive](checkpoints-that-need-no-archive.md): lanes catch up while most archives are away.
 
 ## The log, consensus and the clock
 
@@ -82,6 +83,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [A full disk](a-full-disk.md): our worst loss of data, and faults under the real storage engine.
 - [Slow disks and slow names](slow-disks-and-slow-names.md): two queues that did only work that nobody wanted any more.
 - [The venue's clock](the-venues-clock.md): why one wrong clock cannot move it.
+- [No rule lets four go on](no-rule-lets-four-go-on.md): why five replicas wait after a power cut.
 
 ## History, restoring and upgrading
 
@@ -103,6 +105,8 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Reviewing `change`](reviewing-change.md): cues that came twice, what a stop waives, and a token that could bring code.
 - [Two machines check an opening](two-machines-check-an-opening.md): no generation starts on one machine's word.
 - [Formats that can change](formats-that-can-change.md): reading old records by name, from each format's frozen shapes.
+- [What a clean stop leaves in the store](a-clean-stop.md): waiting for the store, and storing bans at once.
+- [A move names its generation](a-move-names-its-generation.md): so that old moves to spares count in no other.
 
 ## Networks, keys and security
 
@@ -111,6 +115,8 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Certificates that renew themselves](certificates-that-renew-themselves.md): self-signed certificates with no restart, and hashes known in advance.
 - [Who pays](who-pays.md): strangers, ticket-holders and stolen keys.
 - [The price of a handshake](the-price-of-a-handshake.md): a library's default that we paid for everywhere.
+- [A seat and its ticket](a-seat-and-its-ticket.md): a seat is bound to the ticket that was checked for it.
+- [What a stolen key can still do](what-a-stolen-key-can-still-do.md): and the designs that would end it.
 
 ## Gates: what they send, and what it costs
 
@@ -199,6 +205,10 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Answers that claimed too much](answers-that-claimed-too-much.md): open doors that let nobody in, and other answers that were not quite true.
 - [Looking in from outside](looking-in-from-outside.md): a console that shows every body and steps none.
 - [A console that tells the truth](a-console-that-tells-the-truth.md): a ban that fell on the wrong fan, and confirming only what happened.
+- [A line for a full area](a-line-for-a-full-area.md): those who cannot land hold up nobody else.
+- [Keeping every cue for 90 seconds](every-cue-for-90-seconds.md): at any rate that the venue accepts.
+- [Layouts start from what runs](layouts-start-from-what-runs.md): resizing moves the least, and no zone is fatal.
+- [Rewards and cues are held until the rules have taken them](rewards-and-cues-are-held.md): exactly once, through halts, unloads and restores.
 
 ## Clients and the page
 
@@ -239,6 +249,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [What the audit takes off](what-the-audit-takes-off.md): a check that was changed after it was missed.
 - [An attack on our own mending](an-attack-on-our-own-mending.md): what an independent review found in the new code for stores, sessions and limits.
 - [An attack on the venue and the stewards](an-attack-on-the-venue.md): random building sites, a steward's token as a weapon, and what `restore` forgot.
+- [Failures in CI](failures-in-ci.md): each failed job, and its cause.
 
 ## Bugs and past runs
 

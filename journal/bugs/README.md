@@ -9,7 +9,19 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 
 | The line | Crate | Test |
 |---|---|---|
-| Two restores use the same tick numbers | `server` | `a_later_restore_starts_beyond_an_earlier_though_the_clock_is_wrong` |
+| A clean stop leaves inputs unstored | `-p quayside` | `the_store_has_all_that_was_confirmed_in_whichever_order_the_parts_are_stopped` |
+| The other ways in which history is lost or left unstored | | **None** |
+| An archive's or a director's key | `log` | `the_log_takes_no_tick_to_be_stored_on_the_word_of_one_archive_of_three`, `the_log_keeps_no_checkpoint_that_one_director_has_made_up` |
+| A gate's key | `log` | `a_gate_cannot_act_for_a_player_who_has_never_come_to_it`, `a_stolen_gate_key_cannot_fill_disks_that_hold_three_times_what_the_players_need`. **None** for a sim node's, or the feed's token |
+| A machine's parts read each other's keys | `operations` | `a_part_cannot_read_the_keys_of_the_others_on_its_machine` |
+| A restarted program is told cues again | `client` | `a_program_that_is_restarted_after_a_restore_is_told_no_moment_twice` |
+| A first venue with thousands of zones | `log` | `a_venues_zones_are_sent_to_a_part_only_when_they_change` |
+| Old moves count after a restore | `operations` | `a_restore_from_an_old_file_ends_all_moves_though_the_operators_clock_is_behind` |
+| An absent body stays | `log` | `an_absent_body_goes_though_no_leader_lasts_over_five_seconds` |
+| The console's Stop | | The `test.fails` in `web/test/console-truth.test.ts` |
+| A log file with no limit; an archive that is far behind; a large terrain's arrival; cues behind a backlog; a damaged ledger in a switch; a shorter `[history]` on a full store | | **None** |
+| A rush at the doors, a fault or a zone's return at a full house | | **None.** They take many machines: `peak.toml`, `peak-losses.toml`, `peak-zone.toml` |
+| Two restores use the same tick numbers | `store` | `a_later_restore_starts_beyond_an_earlier_though_the_clock_is_wrong` |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | A gate's machine loses most of its time | | **None.** `a_gate_that_runs_for_a_tenth_of_the_time_keeps_no_player_and_costs_no_far_newcomer_a_tick` allows for the refused inputs |
 | An intent can outlast its 2 s | | **None.** [Rehearsals whose parts were stopped](bug-an-intent-outlasts-an-election.md#the-search) show it |
@@ -20,10 +32,8 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 | Very detailed venues | `world` | `a_move_looks_at_few_of_hundreds_of_zones`, `a_move_looks_at_few_of_the_slabs_under_it`, `a_step_is_quick_in_a_nook_that_earlier_rules_have_packed` |
 | On three cores the doors let in a little too many | | **None.** It takes real cores: `twice-the-load.toml` |
 | The doors close after a fault | `simulator` | `the_doors_stay_open_while_lanes_catch_up_after_a_fault` |
-| Catching up is slow on a lossy network | `simulator` | `a_long_stall_on_a_lossy_network_is_caught_up_with_in_two_seconds` |
-| Catching up can take over 20 s | `simulator` | `everyone_plays_again_soon_though_a_lot_and_all_directors_die_long_after_the_last_checkpoint` |
 | A sudden flood of inputs | `simulator` | `an_overload_of_twenty_times_what_a_shard_can_do_makes_no_tick_late` |
-| The schedule restarts after a long stall | `simulator` | `the_schedule_holds_while_no_tick_is_final_for_25_seconds`, `the_schedule_holds_while_the_venue_waits_for_a_checkpoint` |
+| The schedule restarts after a long stall | `simulator` | `the_schedule_holds_while_no_tick_is_final_for_25_seconds` |
 | Acknowledgements over 50 ms | | `far-side` in `audit/quick.txt`, for bad lines. **None** for a flood or a rush |
 | Each replica is cut from another gate | `log` | `every_gate_is_answered_though_each_replica_is_cut_from_another_of_them` |
 | Slow disks make answers slow | `simulator` | `on_slow_disks_an_answer_comes_within_the_guards_50_ms` |
@@ -38,13 +48,13 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 | A long queue on a line loses final ticks | `transport` | `a_queue_of_three_seconds_that_builds_up_over_eight_costs_no_final_tick`, `a_queue_of_four_seconds_costs_no_final_tick`; for inputs, the client's `a_download_that_adds_six_seconds_costs_no_input` |
 | A path that narrows loses final ticks | `gate` | `a_path_that_narrows_to_500_bytes_loses_no_final_tick` |
 | Over 300 kbit in a second, on overloaded machines | | **None.** It has been seen only on many machines |
-| A budget of 100 kbit/s can be exceeded | `simulator` | `a_budget_of_100_kbit_holds_while_sound_gates_cannot_hear_each_other` |
+| A budget of 100 kbit/s can be exceeded | `simulator` | `a_budget_of_100_kbit_holds_while_sound_gates_cannot_hear_each_other`, `long_cues_are_in_time_at_100_kbit_while_sound_gates_cannot_hear_each_other` |
 | Over four tabs displace each other | `gate` | `five_tabs_that_join_at_once_wait_side_by_side_as_four_do` |
 | A fan who withholds a spectator's ticket | `gate` | `a_fan_who_withholds_a_spectators_ticket_plays_no_longer_than_the_fans_lasts`. No gate alone can pass it: the venue sees only what it sees of a fan whose login service is down, who must stay in: the first case of the gate's `a_performers_seat_ends_with_the_last_performers_ticket_that_it_has_shown` |
 | A full house that all swerves is drawn too far out | | **None.** It takes a full house: `cargo bench -p quayside-gate --bench whole_crowd swerving` |
 | The far crowd after a gate's death, with no partner | `gate` | `each_of_twelve_far_players_with_no_partner_sees_a_full_crowd_two_seconds_after_their_gate_has_died` |
 | A gate that stalls while its partner covers | `gate` | `a_gate_that_stalls_and_is_covered_throughout_still_sends_a_full_crowd` |
-| A far player gets a slice late when their gate changes or stalls | | **None.** Give `strollers(FULL_HOUSE_METRES)` to `a_change_of_gate_costs_a_large_crowd_no_frame_and_no_key` |
+| A far player gets a slice late when their gate changes or stalls | `gate` | `a_change_of_gate_costs_a_full_crowd_no_frame_and_no_key` |
 | A far player waits over 15 s for a district | | **None.** `cargo bench -p quayside-gate --bench whole_crowd 100000` shows it |
 | A gate that never gets a tick | `gate` | `one_tick_that_a_gate_never_gets_spoils_no_frame` |
 | A thin line is late at times | `gate` | `on_a_line_of_110_kbit_provisional_state_is_as_fresh_as_its_guard_asks` |
@@ -53,8 +63,8 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 | A thick crowd of over 4,500 has islands with newcomers on other nodes | `placement` | `all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd_that_no_node_could_step` |
 | A switch costs players more than its stop | `simulator` | `a_switch_costs_players_no_final_tick_once_its_stop_is_over` |
 | The last ticks before a switch are never sent | `-p quayside` | `the_last_final_ticks_can_be_asked_for_after_a_switch` |
-| A switch's vote can split | `server` | `two_voters_decide_without_a_dead_third_though_one_has_given_up_by_itself` |
-| A ticket's seats, and a stolen gate key | `log` | `one_ticket_is_given_no_more_than_six_seats_before_the_roll`. **None** for the key |
+| A switch's vote can split | `operations` | `two_voters_decide_without_a_dead_third_though_one_has_given_up_by_itself` |
+| A ticket's seats | `log` | `one_ticket_is_given_no_more_than_six_seats_before_the_roll` |
 
 Some aims and limits have such a test too:
 
@@ -63,7 +73,8 @@ Some aims and limits have such a test too:
 | A thick crowd that stands still is handed about | `placement` | `a_thick_crowd_whose_islands_flicker_is_not_passed_to_and_fro` |
 | Old final ticks double a thread's searches | `gate` | `players_who_ask_for_every_old_tick_add_at_most_a_quarter_to_a_threads_searches` |
 | Most disks are rolled back together | `log` | `a_world_whose_disks_all_go_back_together_says_so` |
-| A machine of a copy is put into the original | `server` | `a_folder_of_a_copy_that_ran_without_one_machine_stays_in_doubt` |
+| `restore` cannot tell an old backup | `store` | `a_reader_knows_that_a_store_has_been_rolled_back_with_its_doubles` |
+| A machine of a copy is put into the original | `host` | `a_folder_of_a_copy_that_ran_without_one_machine_stays_in_doubt` |
 | One machine of three is lost in a power cut | `log` | `after_a_power_cut_the_venue_goes_on_though_one_machine_does_not_boot`, `the_venue_goes_on_if_a_replica_restarts_soon_after_another_has_fallen_silent` |
 
 ## What the fixes cost
@@ -511,3 +522,68 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [An id that was copied from `operate` named another player](bug-an-escaped-id-was-another.md)
 - [The concert's test waited at a shut door](bug-the-concert-test-at-a-shut-door.md)
 - [A leader's stall was taken for a slow machine](bug-a-stall-taken-for-a-slow-leader.md), and cost most of its inputs
+
+### Since af424dcd
+
+- [R8, R10 and N13: buckets that answer otherwise than S3](bug-a-bucket-that-differs-from-s3.md)
+- [A change "with no stop" stopped the show, or undid a revocation (TO2, TO3, TO4, TO7, U10)](bug-a-change-with-no-stop-stops-the-show.md)
+- [N1: a clean stop left the last inputs and bans out of the store](bug-a-clean-stop-leaves-ticks-unstored.md)
+- [A full disk or a damaged ledger took a machine down (N5, N6)](bug-a-disk-fault-in-a-change-ends-a-machine.md)
+- [L2 to L4: the doors, when ground is full](bug-a-full-area-shut-the-doors.md)
+- [A held thread grew a gate without bound (N4)](bug-a-held-thread-grew-a-gate.md)
+- [TC5: a folder that had lost its stamp was taken for one of the first format](bug-a-lost-stamp-is-taken-for-the-first-format.md)
+- [A partner kept an old budget (G1)](bug-a-partner-kept-an-old-budget.md)
+- [A partner said `ShownOut` to a session that was then welcomed](bug-a-partner-said-shown-out.md)
+- [Seven shards turned home shards off (U8, Y1)](bug-a-prime-number-of-shards.md)
+- [M9 and R9: `replay` and `restore` called a sound store damaged](bug-a-reader-beside-pruning.md)
+- [After a takeover, a refused input kept the old session's intent alive](bug-a-refusal-kept-an-old-intent-alive.md)
+- [N7, J27 and U4: a renewed ticket did not reach the log](bug-a-renewal-did-not-reach-the-log.md)
+- [A seat took another ticket (V1, V2, V4)](bug-a-seat-took-another-ticket.md)
+- [A stranger could fill a gate's log](bug-a-stranger-filled-the-log.md)
+- [W3: a switch erased jumps, emotes and surfing](bug-a-switch-erased-jumps.md)
+- [N2: a trial from snapshots deleted the real history](bug-a-trial-prunes-the-real-store.md)
+- [A viewer's token read the world's key (V3)](bug-a-viewer-read-the-worlds-key.md)
+- [With two archives away, restarts froze the show, and then it stopped (A1, J19, E5)](bug-a1-restarts-freeze-the-show.md)
+- [An unfinished switch outlived a restore, and two parts on one port passed every check (TO1, TO6)](bug-an-unfinished-switch-outlives-a-restore.md)
+- [BG1: on a low budget, the same streams were always lost](bug-bg1-the-same-stream-always-lost.md)
+- [Bots took over real players (U9)](bug-bots-took-real-players.md)
+- [Lanes caught up slowly on a lossy network (seed 2006124)](bug-catching-up-on-a-lossy-network.md)
+- [Checks that had been eased](bug-checks-that-were-eased.md)
+- [The importer made "decoration" solid, and drew "colliders"](bug-decorations-were-solid.md)
+- [U13: a body outstayed its 90 s whenever the lead moved](bug-each-leader-counted-absence-afresh.md)
+- [G2 and G4: cues were lost while a player was cut off, and late after a switch](bug-g2-g4-cues-lost-and-late.md)
+- [G3, TK5 and J15: old cues told as new, and a friend's wrong number](bug-g3-tk5-j15-typescript.md)
+- [G5, R11 and R12: the view jumped, glided, and kept the last venue](bug-g5-r11-r12-the-view.md)
+- [G6: after a switch, near players stamped ahead](bug-g6-stamps-ahead-after-a-switch.md)
+- [H6, H7, W8, J28 and H9: who counts as being inside](bug-insiders-taken-for-newcomers.md)
+- [Joiners landed beside a turned zone](bug-joiners-landed-beside-a-turned-zone.md)
+- [J12, J22 and a cancelled join](bug-joins-and-takeovers-at-the-wrong-time.md)
+- [One crowded tick stopped the history for good (L1)](bug-l1-a-crowded-tick-stops-the-history.md)
+- [Layouts cut players off, or were refused for no reason (M3, M5, U7, U11, U14)](bug-layouts-that-cut-players-off.md)
+- [Thousands of open zones made ticks late, and a deep block kept its bodies](bug-many-zones-and-a-deep-block.md)
+- [Four replicas of five went on without acknowledged inputs (N3, N3b)](bug-n3-four-go-on-without-inputs.md)
+- [Old moves to spares stopped a resized or restored show (M1, M7)](bug-old-moves-outlive-their-generation.md)
+- [N9: one archive's old file switched the broadcast off](bug-one-archive-switches-the-broadcast-off.md)
+- [One part's mistake could end many others](bug-one-fault-ends-many-parts.md)
+- [M6: after `prune`, one rotten byte cost the whole backup](bug-prune-leaves-one-checkpoint.md)
+- [M4 and R7: `when_full = "prune"` made no room](bug-pruning-for-room-sticks.md)
+- [A replaced certificate or ticket key was still used (M8, U1)](bug-replaced-keys-come-back.md)
+- [TO8: `restore` counted the copy that a moved archive had left behind](bug-restore-counts-leftover-copies.md)
+- [Rewards and cues missed a show's rules, or came twice](bug-rewards-and-cues-missed-the-rules.md)
+- [Samples came late, were lost, or were refused (H8, N8, U5)](bug-samples-late-lost-or-refused.md)
+- [Lost scenery, a page in the wrong folder, and a gate that ended with its shell (U2, U12, J35)](bug-small-slips-of-init-and-run.md)
+- [`status` offered `--no-disk-is-old` to a cluster that was only starting (W7, J4)](bug-status-advises-a-repair-that-can-lose-data.md)
+- [A gate kept a later clock, and every input was refused (TC2)](bug-tc2-a-gate-keeps-a-later-clock.md)
+- [The doors shut again as they opened](bug-the-doors-shut-again-as-they-open.md)
+- [U6: the feed named another cluster than clients did](bug-the-feed-names-another-cluster.md)
+- [H1, H5 and M10: the feed, with a copy of the history empty or away](bug-the-feed-of-a-copy-that-is-filling.md)
+- [What `init` wrote for Kubernetes could not be deployed (R1, R2, R3, R5, J30)](bug-the-manifests-could-not-be-deployed.md)
+- [Under its own units a cluster stored no history, and its memory was not protected (R4, U3, R6)](bug-the-units-could-not-write-the-store.md)
+- [TK3: a reload spent the allowance for missed ticks](bug-tk3-a-reload-spent-the-allowance.md)
+- [TK4 and TK8: a large venue passed a budget of 0, and each change froze every client](bug-tk4-tk8-fetching-a-large-venue.md)
+- [TK7: two orders to go off air added up to being on air](bug-tk7-off-air-twice-was-on-air.md)
+- [M2: `upgrade` took the folders that the last upgrade had left behind](bug-upgrade-takes-leftover-folders.md)
+- [W4, W5, W6 and J16: the native libraries gave false statuses, and dropped cues in silence](bug-w4-w5-w6-j16-native-clients.md)
+- [Z4 to Z11 and Z13: the console says what is not so](bug-z-the-console-says-what-is-not-so.md)
+- [Z1 to Z3, Z12, Z14 and Z15: the page says what is not so, or hides its own controls](bug-z-the-page-says-what-is-not-so.md)
+- [Leads that nobody has followed](leads.md)

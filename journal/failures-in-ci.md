@@ -1,0 +1,16 @@
+# Failures in CI
+
+Every failed job of a full run, with its cause. A later pass does not take a row away.
+
+## 39dbb647
+
+The first run with the fixes to af424dcd. It had 18 of 32 cores, while builds and other tests used the rest and the same disk. 3,485 passed and 14 failed, in 2,255 s.
+
+| Job | Cause | What was done |
+|---|---|---|
+| `lint names` | A new test's name began with "it" | Renamed |
+| The three `released::*_is_upgraded_whole` | A cue has a new field, which no release wrote | The test bounds that field, and compares the rest |
+| `a_restores_last_sync_leaves_a_note_to_go_on_from_and_no_key_in_it` | `restore` now writes to every replica's folder, and the test had made only one | The test makes them all |
+| `a_node_with_no_time_to_spare_closes_the_doors_thins_only_then_and_recovers` | A real bug, which a new deal brought out: late word of a joiner who had found the doors shut closed them again | Fixed |
+| `two_gates_that_lose_half_their_time_cost_no_tick_after_three_seconds` | An expected failure that did not show. One show in fifteen has it, and it looked at 30 | It looks at up to 150 |
+| The audit's `restore-killed`, five tests of `ids.test.ts`, and `machines_that_share_only_a_plan_strike_each_fault_once_and_their_records_join` | All failed in the same 32 s. Seals took seconds, the API answered 203, and the doors shut. Two browser tests outside this run failed then too. We infer that the disk stalled under other work, and did not prove it | Nothing. A disk that stalls for seconds can still fail tests on real processes |

@@ -19,7 +19,7 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 | Old moves count after a restore | `operations` | `a_restore_from_an_old_file_ends_all_moves_though_the_operators_clock_is_behind` |
 | An absent body stays | `log` | `an_absent_body_goes_though_no_leader_lasts_over_five_seconds` |
 | The console's Stop | | The `test.fails` in `web/test/console-truth.test.ts` |
-| A log file with no limit; an archive that is far behind; a large terrain's arrival; cues behind a backlog; a damaged ledger in a switch; a shorter `[history]` on a full store | | **None** |
+| A log file with no limit; an archive that is far behind; a large terrain's arrival; cues behind a backlog; a damaged ledger in a switch; a shorter `[history]` on a full store; a trial that switches pruning off; contradicting entries; readers' limits | | **None** |
 | A rush at the doors, a fault or a zone's return at a full house | | **None.** They take many machines: `peak.toml`, `peak-losses.toml`, `peak-zone.toml` |
 | Two restores use the same tick numbers | `store` | `a_later_restore_starts_beyond_an_earlier_though_the_clock_is_wrong` |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |

@@ -14,3 +14,12 @@ The first run with the fixes to af424dcd. It had 18 of 32 cores, while builds an
 | `a_node_with_no_time_to_spare_closes_the_doors_thins_only_then_and_recovers` | A real bug, which a new deal brought out: late word of a joiner who had found the doors shut closed them again | Fixed |
 | `two_gates_that_lose_half_their_time_cost_no_tick_after_three_seconds` | An expected failure that did not show. One show in fifteen has it, and it looked at 30 | It looks at up to 150 |
 | The audit's `restore-killed`, five tests of `ids.test.ts`, and `machines_that_share_only_a_plan_strike_each_fault_once_and_their_records_join` | All failed in the same 32 s. Seals took seconds, the API answered 203, and the doors shut. Two browser tests outside this run failed then too. We infer that the disk stalled under other work, and did not prove it | Nothing. A disk that stalls for seconds can still fail tests on real processes |
+
+## a139e0ef
+
+Alone on 32 cores. 3,563 passed and 2 failed, in 1,295 s. Both failures came from [one fix](bugs/bug-many-zones-and-a-deep-block.md), after which only its own crate's tests had been run.
+
+| Job | Cause | What was done |
+|---|---|---|
+| `only_the_operator_can_put_anything_large_before_the_log` | Its large venue had 12,000 zones, which is now refused | It has 1,000 with long names, and the same limits |
+| `one_who_is_built_on_from_wall_to_wall_and_up_to_the_ceiling_is_moved_upstairs` | It asserted that one who stays inside a block with headroom is never moved, which was the bug | It asserts that they are put on top of it, and that one who is on top is not moved |

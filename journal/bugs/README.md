@@ -79,7 +79,10 @@ Some aims and limits have such a test too:
 
 ## What the fixes cost
 
-This is the account at d39c311a. The cost of a later fix is on its own page.
+The fixes from af424dcd to a139e0ef cost nothing that could be measured in `ten-thousand.toml --nodes 16`, with three runs of each build in turn on 32 cores. All six passed, with no late tick and answers of 35.7 ms at p99.
+Players for a server core were 1,141, 1,114 and 1,257 before, and 1,144, 1,278 and 1,276 after. The worst tick took 323, 319 and 319 ms before, and 319, 320 and 318 after. The slowest single answer took 50, 153 and 54 ms before, and 48, 196 and 45 after. The reports were not kept, and no full house was played.
+
+What follows is the account at d39c311a. The cost of a later fix is on its own page.
 Little of this has been measured on a quiet computer, and nothing at a full house. The fixes between f0d449a0 and acee069b have, by three runs each of `club.toml` with `--nodes 4`, on 32 quiet cores. All six held every guard.
 Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms at p99 before and after, but the slowest took 49 to 104 ms, against 48 to 54. The CPU time was within its range.
 

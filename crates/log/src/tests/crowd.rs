@@ -219,23 +219,28 @@ fn a_straggler_is_moved_once_and_never_by_a_sighting_from_before_a_stewards_move
 
 #[test]
 fn one_who_is_built_on_from_wall_to_wall_and_up_to_the_ceiling_is_moved_upstairs() {
-    for (height, is_trapped) in [(2.7, true), (2.0, true), (0.9, true), (0.8, false)] {
+    // A block of 0.8 m leaves headroom. One who is still inside it is put on top, and one who is on top is left alone.
+    let cases = [
+        (2.7, 0.0, Some(3.0)),
+        (2.0, 0.0, Some(3.0)),
+        (0.9, 0.0, Some(3.0)),
+        (0.8, 0.0, Some(0.8)),
+        (0.8, 0.8, None),
+    ];
+    for (height, seen_at, moved_to) in cases {
         let mut rig = Rig::small(1).with_players(1);
         let (body, rect) = (rig.witness.admitted(0).body, Venue::plaza().bounds());
         let deck = Block { rect, height: units(3.0), underside: units(2.7) };
         let blocks = vec![deck, Block { rect, height: units(height), underside: 0 }];
         rig.operate(Action::Venue(Venue { blocks, ..Venue::plaza() }));
         rig.run_for(seconds(1));
-        let straggler = Straggler { body, place: Place::from_metres(100.0, 100.0), elevation: 0 };
+        let straggler =
+            Straggler { body, place: Place::from_metres(100.0, 100.0), elevation: units(seen_at) };
         let stragglers = (rig.witness.history.ordered(), vec![straggler]);
         rig.decree(DIRECTOR, Proposal::Plan(Plan { stragglers, ..Plan::default() }));
         rig.run_for(seconds(3));
         let moves = rig.witness.history.tick_events.iter().flat_map(|tick_events| &tick_events.relocations);
         let moves = Vec::from_iter(moves.map(|it| (it.body, it.elevation)));
-        assert_eq!(
-            moves,
-            Vec::from_iter(is_trapped.then_some((body, deck.height))),
-            "in a block of {height} m"
-        );
+        assert_eq!(moves, Vec::from_iter(moved_to.map(|z| (body, units(z)))), "in a block of {height} m");
     }
 }

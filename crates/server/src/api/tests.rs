@@ -80,7 +80,8 @@ fn put(token: &str, path: &str, body: &str) -> CallAttempt {
 
 #[test]
 fn only_the_operator_can_put_anything_large_before_the_log() {
-    let zones = String::from_iter((0..12_000).map(|nth| format!("z{nth}=[0,0,9,9]\n")));
+    // As many as a change may have, with long names.
+    let zones = String::from_iter((0..1000).map(|nth| format!("z{nth:030}=[0,0,9,9]\n")));
     let cue = format!("[[item.cues]]\ntopic='t'\ndata='{}'\n", "x".repeat(400));
     let items = format!("[[item]]\ntitle=''\nlength_s=9\n{cue}").repeat(100);
     for (path, body) in [("venue?version=1", format!("blocks = []\n[zones]\n{zones}")), ("set-list", items)] {

@@ -408,3 +408,9 @@ This is the proof of the build as it stands. On one set, taken as it comes: does
 - **[A zone that was cut off](../benchmarks/runs/shared-machines/v6-peak-zone-70326fe3.json) was not ridden out.** Nearly every tick of the cut was late, overload was declared, and 3,529 final ticks were skipped over all players. Each gate that was left had half as many players again, and their bots, on seven cores.
   We take that for the cause, but did not trace it.
 - **[Four performers' poses](../benchmarks/runs/shared-machines/v7-peak-poses-70326fe3.json) cost 60 kbit/s,** and 83% of them were shown. It missed 11 guards, where the plain runs missed 3 to 15.
+
+## The twenty-third question
+
+Twins are about to be built, on other machines or on other threads. When a host takes time, does it take one core or all of a machine's at once? Only in the first case can a second thread stand in.
+And on today's build, which stalls are behind the worst ticks and inputs, and does a TCP connection that stands still show in the kernel's counters? One computer has no such hosts, and cannot hold the crowd.
+The peak is played three times on one set: plain, with a probe on every core, and with gates in real time.

@@ -1,17 +1,21 @@
 //! The loop that runs a part, and the threads that run its workers.
 
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 use std::{io, thread};
 
 use quayside_cluster::timeouts::GRACE;
-use quayside_cluster::{Outbox, Part, Worker};
+use quayside_cluster::{Address, Outbox, Part, Worker};
 use quayside_host::busy_reporter::{BusyReporter, processor_time};
 use quayside_host::priority::Priority;
 use quayside_host::sabotage::throttled;
 use quayside_host::stalls;
 
 use crate::Shell;
+use crate::rest::Rest;
+use crate::stand_ins::{Call, Duty, Post};
 
 /// How long a part that leaves waits for its worker to put its files in order.
 const WORKER_ENDS_WITHIN: Duration = Duration::from_secs(1);
@@ -25,47 +29,80 @@ pub fn drive<P: Part>(
 ) -> anyhow::Result<()> {
     let mut workers = WorkerThreads::new();
     workers.add(&shell, worker, precedence_of_jobs)?;
-    drive_with(shell, part, workers)
+    Driven::post(shell, part, workers)?.serve().map(Driven::close)
 }
 
-pub(crate) fn drive_with<P: Part>(
-    mut shell: Shell,
-    mut part: P,
+/// A part with all that it runs on.
+pub(crate) struct Driven<P: Part> {
+    /// None while the busy reporter has it.
+    shell: Option<Shell>,
+    part: P,
     workers: WorkerThreads<P>,
-) -> anyhow::Result<()> {
-    let (busy_reporter, mut listeners) = (BusyReporter::start()?, Vec::new());
-    let mut out = Outbox::default();
-    let (mut draining, mut looks_again) = (false, false);
-    loop {
+    busy_reporter: BusyReporter<Shell>,
+    listeners: Vec<Address>,
+    out: Outbox<P::Job>,
+    draining: bool,
+    looks_again: bool,
+}
+
+impl<P: Part> Driven<P> {
+    pub fn post(mut shell: Shell, part: P, workers: WorkerThreads<P>) -> io::Result<Arc<Post<Driven<P>>>> {
+        // However long the part took to start, it was not stopped.
+        shell.rest(shell.now());
+        let (busy_reporter, (listeners, out, draining, looks_again)) =
+            (BusyReporter::start()?, Default::default());
+        let driven = Driven {
+            shell: Some(shell),
+            part,
+            workers,
+            busy_reporter,
+            listeners,
+            out,
+            draining,
+            looks_again,
+        };
+        Post::new(driven, Call::default())
+    }
+
+    pub fn close(self) {
+        self.workers.close();
+    }
+}
+
+impl<P: Part> Duty for Driven<P> {
+    fn turn(&mut self) -> anyhow::Result<Option<Rest>> {
+        let Driven { shell: slot, part, workers, listeners, out, .. } = self;
+        let mut shell = slot.as_mut().expect("it was given back");
+        shell.look()?;
         let now = shell.now();
         shell.refusals().for_each(|peer| part.refused_by(peer));
-        shell.arrivals().for_each(|(from, message)| part.handle(now, from, message, &mut out));
-        workers.finished().for_each(|done| part.finish(now, done, &mut out));
-        if shell.is_draining() && !std::mem::replace(&mut draining, true) {
+        shell.arrivals().for_each(|(from, message)| part.handle(now, from, message, out));
+        workers.finished().for_each(|done| part.finish(now, done, out));
+        if shell.is_draining() && !std::mem::replace(&mut self.draining, true) {
             part.drain();
         }
         let now = shell.now();
         // After a stall a shard would seal its tick, and a follower campaign, with what came meanwhile still unread.
-        looks_again = !looks_again && shell.unseen_for() > GRACE / 2;
-        if looks_again {
-            shell.wait(now)?;
-            continue;
+        self.looks_again = !self.looks_again && shell.unseen_for() > GRACE / 2;
+        if self.looks_again {
+            return Ok(Some(shell.rest(now)));
         }
-        part.while_busy().clone_into(&mut listeners);
+        part.while_busy().clone_into(listeners);
         if listeners.is_empty() {
-            part.wake(now, &mut out);
+            part.wake(now, out);
         } else {
-            let used;
-            (shell, used) = busy_reporter.during(shell, &listeners, || part.wake(now, &mut out));
+            let lent = slot.take().expect("it was given back");
+            let (lent, used) = self.busy_reporter.during(lent, listeners, || part.wake(now, out));
+            shell = slot.insert(lent);
             part.worked(used);
         }
         out.jobs.drain(..).for_each(|job| workers.begin(job));
-        shell.dispatch(&mut out);
-        if shell.may_leave(draining && part.is_drained()) {
-            workers.close();
-            return Ok(());
-        }
-        shell.wait(part.next_wake())?;
+        shell.dispatch(out);
+        Ok((!shell.may_leave(self.draining && part.is_drained())).then(|| shell.rest(part.next_wake())))
+    }
+
+    fn sockets(&self) -> Option<BorrowedFd<'_>> {
+        self.shell.as_ref().map(|shell| shell.registry().as_fd())
     }
 }
 

@@ -1,6 +1,5 @@
 //! The shells around the cluster's parts: each runs one on the inner network, and gives it threads and a monitor.
 
-mod alarm;
 pub mod api;
 mod archive;
 pub mod ask;
@@ -12,10 +11,12 @@ pub mod mesh;
 pub mod monitor;
 pub mod operator;
 pub mod recorder;
+mod rest;
 mod routes;
 mod run;
 pub mod shell;
 mod signals;
+mod stand_ins;
 mod uptime;
 pub mod whereabouts;
 

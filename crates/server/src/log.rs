@@ -15,8 +15,8 @@ use quayside_log::{
 };
 use quayside_store::log::{FOLDER, MARKS, Slot, TAILS, recover};
 
-use crate::Shell;
-use crate::drive::{WorkerThreads, drive_with};
+use crate::drive::{Driven, WorkerThreads};
+use crate::{Shell, stand_ins};
 
 pub fn run(mut shell: Shell, group: Group, replica: ReplicaId) -> anyhow::Result<()> {
     let (config, data) = (&shell.launch.config, shell.launch.data.clone());
@@ -58,7 +58,9 @@ pub fn run(mut shell: Shell, group: Group, replica: ReplicaId) -> anyhow::Result
     {
         workers.add(&shell, shell.monitor.watch_disk(slot), Priority::Finality)?;
     }
-    drive_with(shell, replica, workers)
+    let post = Driven::post(shell, replica, workers)?;
+    stand_ins::start(vec![post.clone()], Priority::Finality)?;
+    post.serve().map(Driven::close)
 }
 
 /// For each group in turn, the replica on the machine that has the fewest leaders so far, and then in such a zone.

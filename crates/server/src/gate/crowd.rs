@@ -1,12 +1,13 @@
 //! The two threads that follow the whole crowd: the indexer's and the coder's.
 
 use std::io;
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use quayside_gate::{Coder, Feed, Indexed, Indexer, Uncoded, Update};
@@ -17,6 +18,8 @@ use quayside_wire::Time;
 use super::backlog::Backlog;
 use super::mail::{self, Mailbox, Report, Reporter};
 use super::shared::Shared;
+use crate::rest::Rest;
+use crate::stand_ins::{Call, Duty, Post, Watched};
 
 /// Two seconds of a full house. An indexer that is further behind loses scenes, and asks for those that it still needs.
 const MOST_QUEUED: usize = 4096;
@@ -27,6 +30,7 @@ const MOST_UNCODED: usize = 90;
 pub struct CrowdThreads {
     feed: Sender<Feed>,
     queue: Arc<Queue>,
+    call: Call,
     /// The indexer's is first.
     threads: [JoinHandle<()>; 2],
 }
@@ -43,21 +47,25 @@ struct Queue {
 }
 
 impl CrowdThreads {
+    /// Also gives the indexer's post.
     pub fn start(
         frontends: Arc<[Mailbox]>,
         shared: Arc<Shared>,
         backend: Reporter,
-    ) -> io::Result<CrowdThreads> {
+    ) -> io::Result<(CrowdThreads, Arc<dyn Watched>)> {
         let ((feed, fed), (to_coder, uncoded)) = (mpsc::channel(), mpsc::sync_channel(MOST_UNCODED));
         let queue = Arc::<Queue>::default();
+        let (call, indexer, latest) = Default::default();
+        let (its, coders) = (frontends.clone(), queue.clone());
         let indexing =
-            Indexing { fed, queue: queue.clone(), frontends: frontends.clone(), to_coder, backend };
-        let coders = queue.clone();
+            Indexing { indexer, latest, shared, fed, queue: queue.clone(), frontends, to_coder, backend };
+        let post = Post::new(indexing, Call::clone(&call))?;
+        let watched = post.clone();
         let threads = [
-            spawn("indexer", Priority::Finality, move || indexing.run(&shared))?,
-            spawn("coder", Priority::Players, move || code(&uncoded, &coders.coders_backlog, &frontends))?,
+            spawn("indexer", Priority::Finality, move || post.serve().map(drop))?,
+            spawn("coder", Priority::Players, move || Ok(code(&uncoded, &coders.coders_backlog, &its)?))?,
         ];
-        Ok(CrowdThreads { feed, queue, threads })
+        Ok((CrowdThreads { feed, queue, call, threads }, watched))
     }
 
     pub fn feed(&self, feed: impl Iterator<Item = Feed>) -> anyhow::Result<()> {
@@ -70,6 +78,7 @@ impl CrowdThreads {
             is_due |= !is_a_scene || length.load(SeqCst) >= wakes_at.load(SeqCst);
         }
         if is_due {
+            self.call.make();
             self.threads[0].thread().unpark();
         }
         let wake = || {
@@ -93,7 +102,7 @@ impl CrowdThreads {
 fn spawn(
     name: &'static str,
     priority: Priority,
-    run: impl FnOnce() -> io::Result<()> + Send + 'static,
+    run: impl FnOnce() -> anyhow::Result<()> + Send + 'static,
 ) -> io::Result<JoinHandle<()>> {
     thread::Builder::new().name(name.into()).spawn(move || {
         priority.assume();
@@ -102,6 +111,9 @@ fn spawn(
 }
 
 struct Indexing {
+    indexer: Indexer,
+    latest: Time,
+    shared: Arc<Shared>,
     fed: Receiver<Feed>,
     queue: Arc<Queue>,
     frontends: Arc<[Mailbox]>,
@@ -109,53 +121,52 @@ struct Indexing {
     backend: Reporter,
 }
 
-impl Indexing {
-    fn run(self, shared: &Shared) -> io::Result<()> {
-        let (mut indexer, mut latest) = (Indexer::default(), Time::default());
-        let mut now = || {
-            latest = latest.max(shared.time_at(Instant::now()));
-            latest
-        };
-        loop {
-            stalls::before_rest(false);
-            let (from, span) = (Instant::now(), indexer.next_wake().since(now()));
-            let awaited = indexer.scenes_awaited();
-            self.queue.wakes_at.store(awaited, SeqCst);
-            if self.queue.length.load(SeqCst) < awaited {
-                thread::park_timeout(span);
+impl Duty for Indexing {
+    fn turn(&mut self) -> anyhow::Result<Option<Rest>> {
+        // It is awake, and will look at the queue before it rests again.
+        self.queue.wakes_at.store(usize::MAX, SeqCst);
+        self.queue.backlog.clear();
+        let began = self.now();
+        for _ in 0..MOST_QUEUED {
+            match self.fed.try_recv() {
+                Ok(feed) => self.indexer.hear(began, feed),
+                Err(TryRecvError::Empty) => break,
+                Err(TryRecvError::Disconnected) => return Ok(None),
             }
-            stalls::after_rest(from.checked_add(span));
-            // It is awake, and will look at the queue before it rests again.
-            self.queue.wakes_at.store(usize::MAX, SeqCst);
-            self.queue.backlog.clear();
-            let began = now();
-            for _ in 0..MOST_QUEUED {
-                match self.fed.try_recv() {
-                    Ok(feed) => indexer.hear(began, feed),
-                    Err(TryRecvError::Empty) => break,
-                    Err(TryRecvError::Disconnected) => return Ok(()),
-                }
-                self.queue.length.fetch_sub(1, SeqCst);
-            }
-            let mut failure = None;
-            // By the time at which it began to look: a scene that has come since is not overdue.
-            indexer.wake(began, |indexed| failure = self.pass_on(indexed).err().or(failure.take()));
-            failure.map_or(Ok(()), Err)?;
+            self.queue.length.fetch_sub(1, SeqCst);
         }
-    }
-
-    fn pass_on(&self, indexed: Indexed) -> io::Result<()> {
-        match indexed {
-            Indexed::ToFrontends(snapshot) => publish(&self.frontends, &Update::Snapshot(snapshot)),
-            Indexed::ToBackend(report) => self.backend.send(Report::Indexer(report)).map(drop),
+        let Indexing { indexer, queue, frontends, to_coder, backend, .. } = self;
+        let pass_on = |indexed| match indexed {
+            Indexed::ToFrontends(snapshot) => publish(frontends, &Update::Snapshot(snapshot)),
+            Indexed::ToBackend(report) => backend.send(Report::Indexer(report)).map(drop),
             Indexed::ToCoder(tick) => {
-                self.queue.coders_backlog.add(Instant::now());
-                match self.to_coder.try_send(tick) {
+                queue.coders_backlog.add(Instant::now());
+                match to_coder.try_send(tick) {
                     Err(mpsc::TrySendError::Disconnected(_)) => Err(io::Error::other("the coder has ended")),
                     _ => Ok(()),
                 }
             }
-        }
+        };
+        let mut failure = None;
+        // By the time at which it began to look: a scene that has come since is not overdue.
+        indexer.wake(began, |indexed| failure = pass_on(indexed).err().or(failure.take()));
+        failure.map_or(Ok(()), Err)?;
+        let awaited = indexer.scenes_awaited();
+        queue.wakes_at.store(awaited, SeqCst);
+        let has_work = queue.length.load(SeqCst) >= awaited;
+        let span = if has_work { Duration::ZERO } else { self.indexer.next_wake().since(self.now()) };
+        Ok(Some(Rest::parked(span)))
+    }
+
+    fn sockets(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
+}
+
+impl Indexing {
+    fn now(&mut self) -> Time {
+        self.latest = self.latest.max(self.shared.time_at(Instant::now()));
+        self.latest
     }
 }
 

@@ -13,6 +13,7 @@ use quayside_gate::{IndexReport, Out, Status, Update, can_join_a_batch};
 use quayside_world::Tick;
 
 use super::backlog::Backlog;
+use crate::stand_ins::Call;
 
 const NO_BATCH: u64 = u64::MAX;
 /// Some seconds of a full house. The backend may be waiting for the sender, so any more are lost, as on the network.
@@ -85,6 +86,7 @@ pub struct Mailbox {
     signals: Arc<Signals>,
     waker: Waker,
     thread: Thread,
+    call: Call,
 }
 
 /// The frontend's end.
@@ -115,10 +117,10 @@ pub enum Haste {
 }
 
 /// Gives the frontend's end, and what makes the other once its thread has started.
-pub fn to_frontend(waker: Waker) -> (Mail, impl FnOnce(Thread) -> Mailbox) {
+pub fn to_frontend(waker: Waker, call: Call) -> (Mail, impl FnOnce(Thread) -> Mailbox) {
     let ((sender, updates), signals) = (mpsc::channel(), Arc::<Signals>::default());
     let mail = Mail { updates, signals: signals.clone() };
-    (mail, move |thread| Mailbox { updates: sender, signals, waker, thread })
+    (mail, move |thread| Mailbox { updates: sender, signals, waker, thread, call })
 }
 
 /// All have their mail before any is woken, as one that is woken may take this thread's core. Then waits for any that is far behind.
@@ -155,6 +157,7 @@ impl Mailbox {
             has_answers.store(true, SeqCst);
         }
         if haste == Haste::AtOnce || (haste == Haste::Answers && wants_answers.load(SeqCst)) {
+            self.call.make();
             self.thread.unpark();
         }
         if haste > Haste::None && !is_woken.swap(true, SeqCst) { self.waker.wake() } else { Ok(()) }
@@ -168,12 +171,10 @@ impl Mailbox {
 }
 
 impl Mail {
-    /// Before a rest: whether answers are to end it.
-    pub fn wake_for_answers(&self, is_wanted: bool) {
+    /// Before a rest: whether answers are to end it. Says whether such have come already.
+    pub fn wake_for_answers(&self, is_wanted: bool) -> bool {
         self.signals.wants_answers.store(is_wanted, SeqCst);
-        if is_wanted && self.signals.has_answers.load(SeqCst) {
-            std::thread::current().unpark();
-        }
+        is_wanted && self.signals.has_answers.load(SeqCst)
     }
 
     /// Hands over all that has come. Returns whether more can.

@@ -1,10 +1,11 @@
 //! How a frontend's thread rests between its turns, and how much of the time it gets no rest.
 
+use std::io;
 use std::time::{Duration, Instant};
-use std::{io, thread};
 
-use quayside_host::stalls;
 use quayside_transport::Hub;
+
+use crate::rest::Rest;
 
 const MEASURE_FOR: Duration = Duration::from_millis(200);
 /// Packets in that time. Waking costs several times what a packet does, as it finds the caches cold. So a quiet
@@ -17,30 +18,31 @@ pub struct Pacer {
     packets: u32,
     /// Time spent asleep. To be woken late is rest too: that shows a noisy host, and fewer players would not cure it.
     rested: Duration,
+    rests_from: Option<Instant>,
 }
 
 impl Pacer {
     pub fn new() -> Pacer {
-        Pacer { polls: false, since: Instant::now(), packets: 0, rested: Duration::ZERO }
+        Pacer { polls: false, since: Instant::now(), packets: 0, rested: Duration::ZERO, rests_from: None }
     }
 
     /// There is work to do in `at_most`, and a busy thread should look again in `next_look`. Unparking ends its rest.
-    pub fn rest(&mut self, hub: &mut Hub, at_most: Duration, next_look: Duration) -> io::Result<()> {
+    pub fn rest(&mut self, hub: &mut Hub, at_most: Duration, next_look: Duration) -> io::Result<Rest> {
         // Strangers get only what players leave, so a rush of handshakes is no sign that there is no room.
         let on_strangers = hub.take_time_spent_on_strangers();
         self.rested += on_strangers;
         crate::effort::leave_out(on_strangers);
         hub.poll_for_packets(self.polls)?;
-        stalls::before_rest(false);
-        let (from, mut span) = (Instant::now(), at_most.min(hub.patience()));
-        if self.polls && !span.is_zero() {
-            span = next_look;
-            thread::park_timeout(span);
-        }
-        hub.wait(if self.polls { Duration::ZERO } else { span })?;
-        stalls::after_rest(from.checked_add(span));
-        self.rested += if span.is_zero() { Duration::ZERO } else { from.elapsed() };
-        Ok(())
+        let span = at_most.min(hub.patience());
+        let span = if self.polls && !span.is_zero() { next_look } else { span };
+        self.rests_from = (!span.is_zero()).then(Instant::now);
+        Ok(if self.polls { Rest::parked(span) } else { Rest::listening(span) })
+    }
+
+    /// The rest is over.
+    pub fn wake(&mut self, hub: &mut Hub) -> io::Result<()> {
+        self.rested += self.rests_from.take().map_or(Duration::ZERO, |from| from.elapsed());
+        hub.wait(Duration::ZERO)
     }
 
     /// Counts a turn's packets. At the end of each period, returns the percentage of it that had no rest.

@@ -54,9 +54,13 @@ impl Session {
         // A gate that only fails to answer goes on sending final ticks until another has taken over.
         let is_heard =
             self.is_seated() && self.watch.heard().is_some_and(|heard| now < heard + STILL_HEARD_FOR);
+        // So may a newcomer's, unheard: their partner's welcome shows that they have a body, and a far gate's first frames are still on their way.
+        let may_be_sending = self.inputs.is_none()
+            && matches!(self.line, Line::Greeting { .. })
+            && self.standby.call.is_some_and(|call| call.is_seated() && call.watches);
         let connection_action = match connection_action {
             ConnectionAction::Switch if is_overdue && !is_dialled => ConnectionAction::Dial,
-            ConnectionAction::Switch if is_heard => ConnectionAction::Move,
+            ConnectionAction::Switch if is_heard || may_be_sending => ConnectionAction::Move,
             ConnectionAction::DropStandby if self.is_seated() && self.standby.is_replaced() => {
                 ConnectionAction::RetireStandby
             }
@@ -264,14 +268,14 @@ impl Session {
         Ok(())
     }
 
-    /// Until the new gate's welcome the old one is heard as the player's own, and after that as a partner.
+    /// Until the new gate's welcome the old one is heard as the player's own, and after that as a partner. A newcomer's always is.
     pub fn receive_from_old_gate<'a>(
         &mut self,
         now: Duration,
         packet: &'a [u8],
         mut tell: impl FnMut(Event<'a>),
     ) -> Result<(), Malformed> {
-        if self.old_seat.is_some_and(|old| old.duty == Duty::Hushed) {
+        if self.inputs.is_some() && self.old_seat.is_some_and(|old| old.duty == Duty::Hushed) {
             // Its pong would pass for the new gate's first word.
             for envelope in envelopes(packet) {
                 let envelope = envelope?;
@@ -346,7 +350,9 @@ impl Session {
     pub(super) fn next_to_old_gate(&self) -> Duration {
         match (self.old_seat, self.covering_seat(), &self.inputs) {
             (_, Some(old), Some(inputs)) => old.due().min(inputs.copies_due()),
-            (Some(old), _, Some(inputs)) if old.duty == Duty::Hushed => old.due().min(inputs.due()),
+            (Some(old), _, inputs) if old.duty == Duty::Hushed => {
+                old.due().min(inputs.as_ref().map_or(NEVER, Inputs::due))
+            }
             _ => NEVER,
         }
     }

@@ -278,7 +278,7 @@ fn a_newcomer_whom_a_partner_covers_leaves_only_a_gate_that_has_shown_them_nothi
         cluster: 1,
         world: 1,
     };
-    for (has_shown, action) in [(true, None), (false, Some(ConnectionAction::Switch))] {
+    for (has_shown, action) in [(true, None), (false, Some(ConnectionAction::Move))] {
         let (mut session, mut own, mut partners) = (Session::new("", SessionId(1)), Vec::new(), Vec::new());
         session.connected(ms(0));
         let (received, sent) = (terms.schedule.starts, terms.schedule.starts);
@@ -297,6 +297,48 @@ fn a_newcomer_whom_a_partner_covers_leaves_only_a_gate_that_has_shown_them_nothi
         FrameWriter::write_blank(Seat(0), [covered], &mut partners);
         session.receive_from_standby(ms(620), &partners, |_| {}).unwrap();
         assert_eq!(session.connection_action(ms(620)), action);
+        if action.is_some() {
+            assert_hushes_and_still_hears_its_old_gate(&mut session, ms(660));
+        }
+    }
+}
+
+/// The old gate's word to move on is not taken for the new one's.
+fn assert_hushes_and_still_hears_its_old_gate(session: &mut Session, now: Duration) {
+    let (mut up, mut down) = (Vec::new(), Vec::new());
+    assert!(session.transmit_to_old_gate(now, Seat(0), &mut up));
+    let said = Vec::from_iter(quayside_wire::envelopes(&up).flatten().flat_map(quayside_wire::Up::decode));
+    assert!(matches!(said[..], [quayside_wire::Up::Roles(roles)] if roles.attempt == 2), "{said:?}");
+
+    FrameWriter::write_blank(Seat(0), [(Tick(3), Tier::Final { digest: Default::default() })], &mut down);
+    Down::Move { address: "c" }.encode(Seat(0), &mut down);
+    session.receive_from_old_gate(now, &down, |_| {}).unwrap();
+    assert!(session.finals.are_lacking(), "tick 3 has come, and tick 2 has not");
+    assert_eq!(session.asked_to_move, None);
+}
+
+/// Once they have reached their partner, their gate may have let them in, and the welcome may have been lost.
+#[test]
+fn a_newcomer_joins_elsewhere_only_if_sent_on_before_they_have_reached_their_partner() {
+    for (is_sent_on_first, action) in [(true, Some(ConnectionAction::Switch)), (false, None)] {
+        let (mut session, mut named, mut ready, mut sent_on) =
+            (Session::new("", SessionId(1)), Vec::new(), Vec::new(), Vec::new());
+        Down::Partner(Partner { attempt: 1, serial: 1, gate: 0, address: "b" }).encode(Seat(0), &mut named);
+        Down::Ready.encode(Seat(0), &mut ready);
+        Down::Move { address: "b" }.encode(Seat(0), &mut sent_on);
+        let terms = Stage::arriving(0, usual(15)).terms;
+        let (received, sent) = (terms.schedule.starts, terms.schedule.starts);
+        Down::Pong(Pong { echo: 0, received, sent, terms }).encode(Seat(0), &mut named);
+
+        session.connected(ms(0));
+        session.receive(ms(30), &named, |_| {}).unwrap();
+        if is_sent_on_first {
+            session.receive(ms(30), &sent_on, |_| {}).unwrap();
+        }
+        assert_eq!(session.connection_action(ms(30)), Some(ConnectionAction::DialStandby));
+        session.receive_from_standby(ms(90), &ready, |_| {}).unwrap();
+        session.receive(ms(90), &sent_on, |_| {}).unwrap();
+        assert_eq!(session.connection_action(ms(90)), action);
     }
 }
 

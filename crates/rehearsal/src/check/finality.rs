@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 
 use super::walk::Walk;
 use super::{Evidence, RECOVERY, millis};
-use crate::record::{Delivery, SENT_WITHIN, Second};
+use crate::record::{Delivery, Record, SENT_WITHIN, Second};
 use crate::report::{Hindered, SlowTick, Spread, Stage, Violations};
 
 /// When something happened, and where.
@@ -80,6 +80,12 @@ impl Passage {
         self.sent.map(|(at, _)| millis(self.due, at))
     }
 
+    /// The gate that it was late at, if it was.
+    pub fn late_gate(&self) -> Option<Address> {
+        let heard = self.stages[Stage::Heard as usize].filter(|_| self.is_late_at_a_gate());
+        heard.or(self.sent.filter(|_| self.is_late_at_a_player())).map(|(_, gate)| gate)
+    }
+
     pub fn lag_ms(&self) -> f64 {
         millis(self.due, self.ends)
     }
@@ -114,7 +120,8 @@ struct Stages {
     heard: BTreeMap<Address, Progress>,
 }
 
-pub fn passages(evidence: &Evidence, walk: &Walk) -> Vec<Passage> {
+/// As they were for the players in `record`.
+pub fn passages(evidence: &Evidence, record: &Record, walk: &Walk) -> Vec<Passage> {
     let stages = Stages::of(evidence);
     let record_ends = evidence.all_events().map(|(_, at, _)| at).fold(evidence.manifest.end, Time::max);
     let (gates, undelivered) = (Vec::from_iter(stages.heard.keys().copied()), Delivery::default());
@@ -132,7 +139,7 @@ pub fn passages(evidence: &Evidence, walk: &Walk) -> Vec<Passage> {
         let stepped =
             last_of(walk.ownership.peopled(tick).map(|lot| stages.stepped.get(&(tick, lot)).copied()));
         let last_gate = stages.heard(evidence, tick, due);
-        let delivery = evidence.record.deliveries.get(&tick).unwrap_or(&undelivered);
+        let delivery = record.deliveries.get(&tick).unwrap_or(&undelivered);
         // With nobody to send it to, any gate might have been a player's.
         let heard = stages.heard_by_senders(tick, delivery, &gates).or(last_gate);
         let [ends, last_gate] = [heard, last_gate].map(|heard| heard.map_or(record_ends, |(at, _)| at));
@@ -250,7 +257,9 @@ pub fn blame(evidence: &Evidence, passage: &Passage, usual: &BTreeMap<Stage, Spr
         (passage.tick, evidence.seconds(passage.due), passage.lag_ms(), worst.1);
     let process = passage.stages[stage as usize].map(|(_, part)| part.to_string());
     let hindered = match passage.stages[stage as usize] {
-        Some((sealed, Address::Log(group, _))) => hindered(evidence, group, passage.due..sealed),
+        Some((sealed, Address::Log(group, _))) => {
+            hindered(evidence, group, passage.due + FINAL_WITHIN / 2..sealed)
+        }
         _ => Vec::new(),
     };
     let (sent_ms, skipped) = (passage.sent_ms(), passage.skipped);
@@ -272,8 +281,8 @@ pub fn blame(evidence: &Evidence, passage: &Passage, usual: &BTreeMap<Stage, Spr
 }
 
 /// Replicas tell of a wait when it is over, and ten times a second, so their word may come well after it.
-fn hindered(evidence: &Evidence, group: Group, wait: Range<Time>) -> Vec<Hindered> {
-    let told = wait.start + FINAL_WITHIN / 2..wait.end + FINAL_WITHIN / 2;
+pub fn hindered(evidence: &Evidence, group: Group, wait: Range<Time>) -> Vec<Hindered> {
+    let told = wait.start..wait.end + FINAL_WITHIN / 2;
     let mut replicas = BTreeMap::<Address, (Hindrance, bool)>::new();
     let is_member = |part| matches!(part, Address::Log(its, _) if its == group);
     for (part, at, event) in

@@ -14,7 +14,7 @@ use super::waivers::{Spans, Subject, waived};
 use super::walk::Walk;
 use super::whole_crowd::{self, DrawnFrame};
 use super::{Evidence, millis, overlap, share};
-use crate::record::{Band, InputCounts, Outage, SENT_WITHIN, Samples, Second};
+use crate::record::{ANSWERED_WITHIN_MS, Band, InputCounts, Outage, SENT_WITHIN, Samples, Second};
 use crate::report::Limit::{AtLeast, AtMost};
 use crate::report::{Covers, Guard, Limit, Rollback, Show, Spread, Verdict};
 
@@ -230,7 +230,7 @@ impl Judge<'_> {
 
     fn freshness(&mut self) {
         let p99 = |samples: &Samples| samples.quantile(0.99);
-        self.about(Subject::Other, "acknowledgement, p99", "ms", AtMost(50.0), |it| {
+        self.about(Subject::Other, "acknowledgement, p99", "ms", AtMost(ANSWERED_WITHIN_MS), |it| {
             p99(&it.bots.ack_extra_ms)
         });
         self.provisional("age of provisional state, p99", "ms", AtMost(100.0), |it| {

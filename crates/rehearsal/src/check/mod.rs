@@ -35,6 +35,8 @@ mod waits;
 mod waivers;
 mod walk;
 mod whole_crowd;
+mod witnesses;
+mod worst;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -123,6 +125,11 @@ impl Evidence {
 
     fn all_events(&self) -> impl Iterator<Item = (Address, Time, &Event)> {
         self.events.iter().flat_map(|(&part, events)| events.iter().map(move |it| (part, it.at, &it.event)))
+    }
+
+    /// The bots know a gate by its place in the configuration.
+    fn gate(&self, nth: u16) -> Option<Address> {
+        self.parts.keys().copied().filter(|part| matches!(part, Address::Gate(_))).nth(nth.into())
     }
 
     fn count_parts(&self, counts: fn(&Address) -> bool) -> usize {

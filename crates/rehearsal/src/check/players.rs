@@ -9,7 +9,7 @@ use super::faults::Troubles;
 use super::waivers::failures;
 use super::{Evidence, RECOVERY, overlap, share};
 use crate::record::{Band, Means, Second};
-use crate::report::{BotMeans, Census, DelayBand, Inputs, Players, Violations, Witnesses};
+use crate::report::{BotMeans, Census, DelayBand, Inputs, Players, Violations};
 use crate::scenario::Harm;
 
 pub fn players(evidence: &Evidence) -> Players {
@@ -26,18 +26,6 @@ pub fn players(evidence: &Evidence) -> Players {
         handed_over: record.handed_over,
         sent_on: evidence.events.values().flatten().map(|recorded| sent_on(&recorded.event)).sum(),
     }
-}
-
-pub fn witnesses(evidence: &Evidence) -> Option<Witnesses> {
-    let record = evidence.witnesses.as_ref()?;
-    let bots = record.total(|from, to| overlap(&(from..to), &evidence.after_warmup()));
-    Some(Witnesses {
-        players: record.players_wanted,
-        in_window_accepted_share: share(bots.all_inputs().in_window_accepted, bots.all_inputs().in_window),
-        ack_extra_ms: (&bots.ack_extra_ms).into(),
-        provisional_age_ms: (&bots.provisional_age_ms).into(),
-        final_age_ms: (&bots.final_age_ms).into(),
-    })
 }
 
 pub fn census(evidence: &Evidence) -> Option<Census> {

@@ -14,6 +14,7 @@ use super::faults::{self, Troubles};
 use super::finality::{self, Passage};
 use super::waits::Waits;
 use super::walk::{self, Walk};
+use super::witnesses::Witnessed;
 use super::{
     Evidence, bans, bodies, cost, doors, exercised, guards, millis, overlap, overload, players, queue,
     rollback, share,
@@ -32,7 +33,8 @@ pub fn report(evidence: &Evidence) -> Report {
 }
 
 pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
-    let passages = finality::passages(evidence, &walk);
+    let passages = finality::passages(evidence, &evidence.record, &walk);
+    let witnessed = Witnessed::new(evidence, &walk);
     let measured =
         &passages[passages.partition_point(|passage| passage.due < evidence.after_warmup().start)..];
     let troubles = Troubles::new(evidence, &passages);
@@ -50,6 +52,10 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
         tick: passage.tick,
         at_s: evidence.seconds(passage.due),
         excused: troubles.is_excused(passage),
+        lag_ms: passage.lag_ms(),
+        sent_ms: passage.sent_ms(),
+        gate: passage.late_gate().map(|gate| gate.to_string()),
+        witnesses: witnessed.as_ref().and_then(|it| it.tick(passage)),
         short_of_time: waits.for_tick(passage),
     };
     let drawn = walk.whole_crowd.frames.iter().filter(|frame| evidence.after_warmup().contains(&frame.at));
@@ -58,7 +64,7 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
     let mut report = Report {
         verdict: Verdict::Pass,
         players: players::players(evidence),
-        witnesses: players::witnesses(evidence),
+        witnesses: witnessed.as_ref().map(Witnessed::figures),
         census: players::census(evidence),
         doors: doors::figures(evidence),
         queue: queue::figures(evidence),
@@ -95,6 +101,7 @@ pub fn report_on(evidence: &Evidence, walk: Walk) -> Report {
         run: run(evidence),
         worst_ticks: worst_ticks(evidence, &passages, &stages_ms),
         late_ticks: passages.iter().filter(|passage| passage.is_late()).map(late_tick).collect(),
+        worst_cases: super::worst::cases(evidence, &walk, &waits),
         stages_ms,
         phases: super::machines::phases(evidence, measured),
         frames_ms: super::frames::stages(evidence, measured),

@@ -93,7 +93,7 @@ impl<'a> Waits<'a> {
     }
 
     /// Of each thread that waited in these spans.
-    fn losses(
+    pub fn losses(
         &self,
         spans: &[Range<Time>],
         counts: impl Fn(Address) -> bool,

@@ -21,6 +21,7 @@ use super::ownership::{OwnedBody, Ownership};
 use super::show::Programme;
 use super::views::{Sightings, ViewAudit};
 use super::whole_crowd::CrowdAudit;
+use super::worst::MissingInputs;
 use crate::replay::{self, Options, Outcome, ReplayError, Step};
 
 /// Ticks that are looked at side by side. At full house each takes about 4 MB.
@@ -67,6 +68,7 @@ pub struct Walk<'a> {
     pub programme: Programme,
     pub whole_crowd: CrowdAudit<'a>,
     pub bans: LoggedBans,
+    pub missing_inputs: MissingInputs,
     /// Of the show's own rules.
     pub usage: Usage,
 }
@@ -84,7 +86,7 @@ pub fn walk(evidence: &Evidence) -> Walk<'_> {
     let (mut inputs, mut islands) = (InputAudit::new(&evidence.record), IslandWatch::new(evidence));
     let (mut contacts, mut sightings) = (Contacts::default(), Sightings::default());
     let (mut programme, mut bans) = (Programme::default(), LoggedBans::default());
-    let mut intents = IntentWatch::new(evidence);
+    let (mut intents, mut missing_inputs) = (IntentWatch::new(evidence), MissingInputs::new(evidence));
     let mut whole_crowd = CrowdAudit::new(&evidence.record);
     let (views, measured) = (ViewAudit::new(&evidence.record), evidence.after_warmup());
     let look = |frame: &Frame| (Contacts::of(frame, measured.contains(&frame.starts)), views.look(frame));
@@ -96,6 +98,7 @@ pub fn walk(evidence: &Evidence) -> Walk<'_> {
         for batch in batches.take_while(|batch| !batch.is_empty()) {
             batch.iter().for_each(|frame| programme.follow(&frame.entry.tick_events));
             batch.iter().for_each(|frame| bans.follow(&frame.entry.tick_events));
+            batch.iter().for_each(|frame| missing_inputs.observe(frame));
             rayon::scope(|tasks| {
                 tasks.spawn(|_| batch.iter().for_each(|frame| inputs.observe(frame)));
                 tasks.spawn(|_| batch.iter().for_each(|frame| islands.observe(frame)));
@@ -126,6 +129,7 @@ pub fn walk(evidence: &Evidence) -> Walk<'_> {
         programme,
         whole_crowd,
         bans,
+        missing_inputs,
         usage,
     }
 }

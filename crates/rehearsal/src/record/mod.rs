@@ -21,6 +21,7 @@ mod show;
 mod summary;
 mod views;
 mod wait;
+mod worst;
 
 use std::collections::BTreeMap;
 use std::mem::take;
@@ -34,7 +35,7 @@ use serde::{Deserialize, Serialize};
 
 pub use breach::{Breach, BreachKind, Breaches};
 pub use census::{BotKind, Census, Means};
-pub use delivery::Delivery;
+pub use delivery::{Delivery, Receipt};
 pub use drawings::{DecodedSlice, Drawing, DrawnFigure};
 pub use file::RecordError;
 pub use inputs::{Band, InputCounts, SentInput, Tally};
@@ -44,11 +45,14 @@ pub use show::{Audience, Listener, Seen, ShowRecord};
 pub(crate) use views::mix;
 pub use views::{Exact, FinalViews, Outcome, SampledFrame, ViewMark, ViewSample};
 pub use wait::Wait;
+pub use worst::{FullSecond, WaitingInput, Worst};
 
 use crate::scenario::Abuse;
 
 /// P4: a tick is late if a player is sent it later than this after its start, or never.
 pub const SENT_WITHIN: Duration = Duration::from_millis(500);
+/// The guard on acknowledgements, at p99.
+pub const ANSWERED_WITHIN_MS: f64 = 50.0;
 /// A run is void if a bot is ever further behind its script than this.
 pub const MOST_BEHIND: Duration = Duration::from_secs(1);
 

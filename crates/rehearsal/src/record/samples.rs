@@ -4,17 +4,21 @@ use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
 /// Values are kept in tenths of their unit, and to two significant digits, rounded up both times. So a
-/// figure may read 0.1 or 0.8% too high, and never too low.
+/// figure may read 0.1 or 0.8% too high, and never too low. The greatest is rounded only to a tenth, as guards on the
+/// worst case are judged by it.
 const STEPS_PER_UNIT: f64 = 10.0;
 const DIGITS: u8 = 2;
 
 /// Takes samples quickly.
 #[derive(Clone, Debug)]
-pub struct Sampler(Histogram<u64>);
+pub struct Sampler {
+    histogram: Histogram<u64>,
+    most: u64,
+}
 
 impl Default for Sampler {
     fn default() -> Sampler {
-        Sampler(Histogram::new(DIGITS).expect("two digits are allowed"))
+        Sampler { histogram: Histogram::new(DIGITS).expect("two digits are allowed"), most: 0 }
     }
 }
 
@@ -22,25 +26,29 @@ impl Sampler {
     /// Anything below zero counts as zero.
     pub fn record(&mut self, value: f64) {
         let steps = (value * STEPS_PER_UNIT).ceil() as u32;
-        self.0.record(steps.into()).expect("the histogram grows as needed");
+        self.histogram.record(steps.into()).expect("the histogram grows as needed");
+        self.most = self.most.max(steps.into());
     }
 
     /// Hands over what was recorded, and starts afresh.
     pub fn take(&mut self) -> Samples {
-        let buckets = self.0.iter_recorded().map(|at| (at.value_iterated_to(), at.count_at_value()));
-        let samples = Samples(buckets.collect());
-        self.0.reset();
+        let buckets = self.histogram.iter_recorded().map(|at| (at.value_iterated_to(), at.count_at_value()));
+        let samples = Samples { buckets: buckets.collect(), most: std::mem::take(&mut self.most) };
+        self.histogram.reset();
         samples
     }
 }
 
-/// The buckets that are not empty: the top of each, rising, and its count.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Samples(Vec<(u64, u64)>);
+pub struct Samples {
+    /// Those that are not empty: the top of each, rising, and its count.
+    buckets: Vec<(u64, u64)>,
+    most: u64,
+}
 
 impl Samples {
     pub fn count(&self) -> u64 {
-        self.0.iter().map(|&(_, count)| count).sum()
+        self.buckets.iter().map(|&(_, count)| count).sum()
     }
 
     /// The least value that this share of the samples do not exceed.
@@ -64,14 +72,15 @@ impl Samples {
     }
 
     pub fn buckets(&self) -> impl DoubleEndedIterator<Item = (f64, u64)> {
-        self.0.iter().map(|&(steps, count)| (steps as f64 / STEPS_PER_UNIT, count))
+        self.buckets.iter().map(|&(steps, count)| (steps.min(self.most) as f64 / STEPS_PER_UNIT, count))
     }
 
     pub fn join(&mut self, other: &Samples) {
-        self.0.extend(&other.0);
+        self.most = self.most.max(other.most);
+        self.buckets.extend(&other.buckets);
         // A stable sort merges two sorted runs in one pass.
-        self.0.sort_by_key(|&(steps, _)| steps);
-        self.0.dedup_by(|later, kept| {
+        self.buckets.sort_by_key(|&(steps, _)| steps);
+        self.buckets.dedup_by(|later, kept| {
             let same = later.0 == kept.0;
             kept.1 += if same { later.1 } else { 0 };
             same

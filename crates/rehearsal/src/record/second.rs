@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Band, InputCounts, Samples};
+use super::{Band, InputCounts, Samples, Worst};
 
 /// Honest players only. A sample belongs to the second in which it was taken, which for a latency is its
 /// end. An input is counted in the second in which it first went onto the socket, or else was made.
@@ -27,6 +27,7 @@ pub struct Second {
     /// From the same moment to the end of the last tick whose provisional state came without it. This leaves out
     /// the frames' own way to the player, which has a guard of its own.
     pub input_missing_ms: Samples,
+    pub worst: Worst,
     /// By crowd.
     pub stamps: Vec<Stamps>,
     /// From the first provisional place of a player's own body in a tick to its final one.
@@ -52,7 +53,6 @@ pub struct Second {
     pub venue_clock_ahead_micros: Option<i64>,
     /// How late the bots did what was due.
     pub behind_script_ms: Samples,
-    /// From the kernel's stamp on a packet to its reading. This and the next three are of everyone, abusers and spectators too.
     /// Of performers' samples, beyond both lines' delays.
     #[serde(default)]
     pub stream_age_ms: Samples,
@@ -100,6 +100,7 @@ impl Second {
         self.final_age_ms.join(&other.final_age_ms);
         self.input_shows_ms.join(&other.input_shows_ms);
         self.input_missing_ms.join(&other.input_missing_ms);
+        self.worst.join(&other.worst);
         for (crowd, theirs) in other.stamps.iter().enumerate() {
             let ours = self.stamps_mut(crowd);
             *ours = Stamps { made: ours.made + theirs.made, true_ones: ours.true_ones + theirs.true_ones };

@@ -7,9 +7,9 @@ use quayside_world::TICKS_PER_SECOND;
 use super::{Record, Samples};
 
 impl Record {
-    /// How things stood in the second before last, which is the latest that every thread has reported.
+    /// How things stood three seconds ago, which is the latest that every thread has reported.
     pub fn headline(&self, elapsed: Duration) -> String {
-        let index = (elapsed.as_secs() as usize).saturating_sub(2);
+        let index = (elapsed.as_secs() as usize).saturating_sub(3);
         let second = self.seconds.get(index).cloned().unwrap_or_default();
         let [ack, provisional, fin, behind] = [
             &second.ack_extra_ms,

@@ -243,11 +243,13 @@ fn bots(means: BotMeans) -> String {
 }
 
 fn witnesses(
-    Witnesses { players, in_window_accepted_share, ack_extra_ms, final_age_ms, .. }: Witnesses,
+    Witnesses { players, late_ticks, in_window_accepted_share, ack_extra_ms, final_age_ms, .. }: Witnesses,
 ) -> String {
     let (accepted, ack, age) =
         (percent(in_window_accepted_share), ack_extra_ms.in_words(), final_age_ms.in_words());
-    format!("{players} witnesses: {accepted} accepted, acknowledged after {ack}, final state after {age}")
+    format!(
+        "{players} witnesses: {late_ticks} ticks late, {accepted} accepted, acknowledged after {ack}, final state after {age}"
+    )
 }
 
 fn network(

@@ -9,6 +9,7 @@ mod plots;
 mod spread;
 mod terminal;
 mod violations;
+mod worst;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -23,6 +24,7 @@ pub use cost::{Bill, Costs, MessageRates};
 pub use machines::{Finishes, Phase, Straggler, TimeSpent};
 pub use spread::Spread;
 pub use violations::{Exercised, Violations};
+pub use worst::{Excess, FrameTrace, InputTrace, WorstCases};
 
 /// A figure that was not measured is `None`.
 #[derive(Clone, Debug, Serialize)]
@@ -85,6 +87,7 @@ pub struct Report {
     pub phases: BTreeMap<Phase, Finishes>,
     pub worst_ticks: Vec<SlowTick>,
     pub late_ticks: Vec<LateTick>,
+    pub worst_cases: WorstCases,
     pub schedule_restarts: Vec<Restart>,
     /// Those that the operator asked for.
     pub stops: Vec<Stop>,
@@ -177,10 +180,14 @@ pub struct Players {
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Witnesses {
     pub players: u32,
+    /// If there had been no other players. The warm-up's count too.
+    pub late_ticks: usize,
     pub in_window_accepted_share: Option<f64>,
     pub ack_extra_ms: Spread,
+    pub input_missing_ms: Spread,
     pub provisional_age_ms: Spread,
     pub final_age_ms: Spread,
+    pub kbit_per_player: Spread,
 }
 
 /// The players who went through a feeder, after warm-up. Their answers are checked with everyone's, and their delays are in
@@ -408,7 +415,23 @@ pub struct LateTick {
     pub tick: Tick,
     pub at_s: f64,
     pub excused: bool,
+    pub lag_ms: f64,
+    pub sent_ms: Option<f64>,
+    /// The last to hear of it if its lag is too long, and otherwise the one that sent it last.
+    pub gate: Option<String>,
+    /// Null if no witness was owed it.
+    pub witnesses: Option<WitnessedTick>,
     pub short_of_time: ShortOfTime,
+}
+
+/// A late tick, as it was for the witnesses alone.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct WitnessedTick {
+    pub late: bool,
+    pub lag_ms: f64,
+    pub sent_ms: Option<f64>,
+    /// The gate that it was late at was the first to send it to some witness.
+    pub from_that_gate: bool,
 }
 
 /// Who had work to do meanwhile, and was not run.

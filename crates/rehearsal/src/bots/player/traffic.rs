@@ -211,7 +211,8 @@ impl Player {
         if let Some(witness) = &mut self.witness {
             let transport = group_state.performance.transport_to(connection_seat.gate.into());
             let bytes = packet.len() + packet.len().div_ceil(MAX_DATAGRAM) * overhead_bytes(transport);
-            witness.add_bytes(arrived, transport == Transport::WebSocket, bytes, &mut group_state.watch);
+            let (from, is_stream) = ((arrived, connection_seat.gate), transport == Transport::WebSocket);
+            witness.add_bytes(from, is_stream, bytes, &mut group_state.watch);
         }
         if group_state.kind == BotKind::Control {
             can_wait = false;

@@ -8,9 +8,10 @@ use quayside_world::{BodyId, Input, InputNumber, Intent, Tick};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::{Mean, Watch, millis_between};
+use super::answer_times::{AnswerTimes, Exchange};
+use super::{Watch, millis_between};
 use crate::bots::prefetch::{prefetch_after, prefetch_line};
-use crate::record::{Band, BreachKind, InputCounts, Second, SentInput, Tally};
+use crate::record::{Band, BreachKind, InputCounts, Second, SentInput, Tally, WaitingInput};
 
 /// An answered input is kept, to compare later answers with, until the player is this many past resending it.
 const KEPT_BEHIND: u32 = 32;
@@ -48,11 +49,16 @@ impl Showing {
         Showing(millis.map(|ms| (ms * 10.0).ceil() as u16))
     }
 
-    fn record(self, watch: &mut Watch) {
+    fn record(self, (body, gate): (BodyId, u16), (number, entry): (InputNumber, &Entry), watch: &mut Watch) {
         // Half a step less, as the samplers round up again.
         let [shown, missing] = self.0.map(|tenths| (f64::from(tenths) - 0.5) / 10.0);
         watch.samplers.input_shows_ms.record(shown);
         watch.samplers.input_missing_ms.record(missing);
+        if missing > watch.counts.worst.longest_missing.map_or(0.0, |worst| worst.ms) {
+            let (stamp, since) = (entry.stamp, entry.at.max(watch.start_of(entry.stamp)));
+            watch.counts.worst.longest_missing =
+                Some(WaitingInput { ms: missing, since, body, number, stamp, gate, unread_ms: None });
+        }
     }
 }
 
@@ -145,7 +151,7 @@ pub struct InputTracker {
     last_seen: Tick,
     /// The lowest numbers that were sent since the last tidying, and before it.
     lowest_sent: [Option<u32>; 2],
-    pub ack_extra_ms: Mean,
+    pub answer_times: AnswerTimes,
     pub accepted: Tally,
     pub unsettled: RoaringBitmap,
 }
@@ -164,7 +170,7 @@ impl InputTracker {
             shown: last_input.0,
             last_seen: Tick::OPENING,
             lowest_sent: [None; 2],
-            ack_extra_ms: Mean::default(),
+            answer_times: AnswerTimes::default(),
             accepted: Tally::default(),
             unsettled: RoaringBitmap::new(),
         }
@@ -297,6 +303,8 @@ impl InputTracker {
     pub fn answer(&mut self, now: Time, number: InputNumber, answer: Answer, watch: &mut Watch) {
         if self.entry(number).is_none_or(|entry| entry.answer() != Some(answer)) {
             self.new_answer(now, number, answer, watch);
+        } else {
+            self.answer_times.note_another(now, number, watch);
         }
     }
 
@@ -328,15 +336,21 @@ impl InputTracker {
             self.accepted += tally;
             *watch.accepted.entry(entry.stamp).or_default() += tally;
             if entry.has_shown {
-                entry.showing.record(watch);
+                entry.showing.record((self.body, self.gate), (number, &entry), watch);
             }
         }
         if self.honest && entry.timed {
-            // A copy is not answered while the player's own gate serves. If it came first, the link had lost or
-            // delayed the original, and that is part of the player's own round trip.
             let link_ms = if entry.own_gate_after == NOT_YET { 0 } else { entry.own_gate_after };
-            let extra_ms = millis_between(entry.at, now) - f64::from(link_ms);
-            watch.samplers.ack_extra_ms.record(self.ack_extra_ms.note(extra_ms));
+            let exchange = Exchange {
+                number,
+                stamp: entry.stamp,
+                sent: entry.at,
+                own_gate_after: Duration::from_millis(link_ms.into()),
+                gate: self.gate,
+                arrived: watch.packet_arrived,
+                read: now,
+            };
+            self.answer_times.note_first(exchange, watch);
         }
         watch.count(&entry, self.honest, self.gate);
     }
@@ -346,16 +360,16 @@ impl InputTracker {
         let last_without = self.last_seen;
         self.last_seen = last_without.max(tick);
         while self.shown < last.0.min(self.next_number().0 - 1) {
-            let honest = self.honest;
+            let (honest, whose, number) = (self.honest, (self.body, self.gate), InputNumber(self.shown + 1));
             // One that is for a later tick has been overtaken by a newer input, and will never be the last to show.
             let is_due = |entry: &&mut Entry| entry.arrived && honest && entry.stamp <= tick;
-            if let Some(entry) = self.entry(InputNumber(self.shown + 1)).filter(is_due) {
+            if let Some(entry) = self.entry(number).filter(is_due) {
                 let since = entry.at.max(watch.start_of(entry.stamp));
                 let showing = Showing::new(
                     [now, watch.start_of(last_without.next())].map(|to| millis_between(since, to)),
                 );
                 match entry.outcome {
-                    Some(Outcome::Accepted) => showing.record(watch),
+                    Some(Outcome::Accepted) => showing.record(whose, (number, entry), watch),
                     _ => (entry.showing, entry.has_shown) = (showing, true),
                 }
             }
@@ -374,7 +388,8 @@ impl InputTracker {
     }
 
     /// Once a second, forgets the inputs to which no more answers can be on their way.
-    pub fn tidy(&mut self, watch: &mut Watch) {
+    pub fn tidy(&mut self, now: Time, watch: &mut Watch) {
+        self.answer_times.release(now, self.body, watch);
         let [latest, before] = self.lowest_sent;
         let Some(lowest) = latest.map(|latest| latest.min(before.unwrap_or(0))) else { return };
         self.lowest_sent = [None, latest];
@@ -385,6 +400,7 @@ impl InputTracker {
     }
 
     pub fn close(&mut self, watch: &mut Watch) {
+        self.answer_times.release(Time::NEVER, self.body, watch);
         while !self.entries.is_empty() {
             self.retire_first(watch);
         }

@@ -4,6 +4,7 @@
 //! A process has one [`RecordWriter`], each group a [`Watch`] that reports to it once a second, and each body
 //! a [`Witness`].
 
+mod answer_times;
 mod attention;
 mod conversations;
 mod finals;
@@ -29,7 +30,7 @@ use quayside_world::Tick;
 use roaring::RoaringBitmap;
 
 use crate::record::{
-    Band, BreachKind, Delivery, InputCounts, Record, Sampler, Second, SentInput, ShowRecord, Tally,
+    Band, BreachKind, Delivery, InputCounts, Record, Sampler, Second, SentInput, ShowRecord, Tally, Worst,
 };
 pub use attention::Attention;
 use finals::{Finals, OpenTicks};
@@ -59,7 +60,6 @@ struct Samplers {
     refused_with_ms_to_spare: Sampler,
     ack_extra_ms: Sampler,
     provisional_age_ms: Sampler,
-    final_age_ms: Sampler,
     input_shows_ms: Sampler,
     input_missing_ms: Sampler,
     correction_cm: Sampler,
@@ -71,6 +71,14 @@ struct Samplers {
     read_delay_ms: Sampler,
     relay_delay_ms: Sampler,
     stream_age_ms: Sampler,
+}
+
+/// Figures that are known only a while after their time, as a relay may yet bring an earlier copy.
+#[derive(Debug, Default)]
+struct Belated {
+    ack_extra_ms: Sampler,
+    final_age_ms: Sampler,
+    worst: Worst,
 }
 
 #[derive(Debug)]
@@ -89,6 +97,7 @@ pub struct Watch {
     inputs_by_slice: BTreeMap<usize, ([InputCounts; Band::COUNT], u64)>,
     /// Those owed, and those seen.
     own_ticks_by_slice: BTreeMap<usize, (u64, u64)>,
+    belated_by_slice: BTreeMap<usize, Belated>,
     accepted: BTreeMap<Tick, Tally>,
     deliveries: BTreeMap<Tick, Delivery>,
     /// When the kernel got the packet that is being read.
@@ -118,6 +127,7 @@ impl Watch {
             counts: Second::default(),
             inputs_by_slice: BTreeMap::new(),
             own_ticks_by_slice: BTreeMap::new(),
+            belated_by_slice: BTreeMap::new(),
             accepted: BTreeMap::new(),
             deliveries: BTreeMap::new(),
             packet_arrived: Time::default(),
@@ -219,6 +229,11 @@ impl Watch {
         self.own_ticks_by_slice.entry(slice).or_default()
     }
 
+    fn belated_at(&mut self, time: Time) -> &mut Belated {
+        let slice = self.slice_at(time);
+        self.belated_by_slice.entry(slice).or_default()
+    }
+
     pub fn advance(&mut self, now: Time) {
         if self.slice_at(now) > self.slice {
             self.report();
@@ -232,7 +247,6 @@ impl Watch {
             refused_with_ms_to_spare: samplers.refused_with_ms_to_spare.take(),
             ack_extra_ms: samplers.ack_extra_ms.take(),
             provisional_age_ms: samplers.provisional_age_ms.take(),
-            final_age_ms: samplers.final_age_ms.take(),
             input_shows_ms: samplers.input_shows_ms.take(),
             input_missing_ms: samplers.input_missing_ms.take(),
             correction_cm: samplers.correction_cm.take(),
@@ -253,6 +267,11 @@ impl Watch {
         }
         for (index, (player_ticks, own_provisional)) in std::mem::take(&mut self.own_ticks_by_slice) {
             record.add_figures(index, &Second { player_ticks, own_provisional, ..Second::default() });
+        }
+        for (index, mut belated) in std::mem::take(&mut self.belated_by_slice) {
+            let (ack_extra_ms, final_age_ms) = (belated.ack_extra_ms.take(), belated.final_age_ms.take());
+            let figures = Second { ack_extra_ms, final_age_ms, worst: belated.worst, ..Second::default() };
+            record.add_figures(index, &figures);
         }
         for (tick, tally) in std::mem::take(&mut self.accepted) {
             *record.accepted.entry(tick).or_default() += tally;

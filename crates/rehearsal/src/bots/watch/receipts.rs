@@ -1,16 +1,20 @@
 //! Which final ticks one player has been sent, and which it is still owed.
 //!
-//! Ticks may come in any order, more than once, and from more than one gate. The first copy counts.
+//! Ticks may come in any order, more than once, and from more than one gate. The first copy counts, and on a fleet that need
+//! not be the first to reach the bot: a partner's is read on the partner's machine and relayed. So each receipt stays open for a while.
 
 use quayside_wire::Time;
 use quayside_world::Tick;
 use serde::{Deserialize, Serialize};
 
-use super::Watch;
-use crate::record::SENT_WITHIN;
+use super::{Watch, millis_between};
+use crate::bots::prefetch::prefetch;
+use crate::record::{Receipt, SENT_WITHIN};
 
 /// A tick that is this far behind the newest is taken never to come. It is over four seconds late by then.
 const WINDOW: u64 = u128::BITS as u64;
+/// A relay that is later than so many ticks has voided the run.
+const OPEN_TICKS: u64 = 32;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Receipts {
@@ -19,6 +23,8 @@ pub struct Receipts {
     received: u128,
     /// The player is owed every tick from this one on. None while it is owed nothing.
     owed_from: Option<Tick>,
+    /// Those of owed ticks that are not in the record yet, by the tick's remainder.
+    open: Box<[Option<(Tick, Receipt)>; OPEN_TICKS as usize]>,
 }
 
 impl Receipts {
@@ -37,6 +43,7 @@ impl Receipts {
     pub fn stop(&mut self, now: Time, watch: &mut Watch) {
         self.give_up_before(watch.tick_at(now - SENT_WITHIN).next(), now, watch);
         self.owed_from = None;
+        self.open.iter_mut().filter_map(Option::take).for_each(|open| close(open, watch));
     }
 
     /// Says whether this is the first copy of the tick.
@@ -52,12 +59,19 @@ impl Receipts {
         let bit = 1 << tick.since(self.oldest);
         let is_first = self.received & bit == 0;
         self.received |= bit;
-        if is_first && self.owes(tick) {
-            let delivery = watch.deliveries.entry(tick).or_default();
-            delivery.receive(now, gate);
-            delivery.last_arrival = delivery.last_arrival.max(watch.packet_arrived);
+        let (is_owed, copy) = (self.owes(tick), Receipt::of_copy(gate, watch.packet_arrived, now));
+        match &mut self.open[(tick.0 % OPEN_TICKS) as usize] {
+            Some((open, receipt)) if *open == tick => *receipt = receipt.join(copy),
+            place if is_first && is_owed => {
+                place.replace((tick, copy)).into_iter().for_each(|it| close(it, watch))
+            }
+            _ => {}
         }
         is_first
+    }
+
+    pub fn prefetch(&self, tick: Tick) {
+        prefetch(&self.open[(tick.0 % OPEN_TICKS) as usize]);
     }
 
     pub fn owes(&self, tick: Tick) -> bool {
@@ -82,4 +96,10 @@ impl Receipts {
         self.received = if by < WINDOW { self.received >> by } else { 0 };
         self.oldest = self.oldest.max(oldest);
     }
+}
+
+fn close((tick, receipt): (Tick, Receipt), watch: &mut Watch) {
+    watch.deliveries.entry(tick).or_default().receive(receipt);
+    let age_ms = millis_between(watch.start_of(tick), receipt.read());
+    watch.belated_at(receipt.read()).final_age_ms.record(age_ms);
 }

@@ -132,7 +132,7 @@ fn an_input_is_counted_once_and_timed_from_its_arrival() {
     assert_eq!([sent, accepted, refused, unanswered, in_window, in_window_accepted], [3, 1, 1, 1, 2, 1]);
 
     let worst = [total.ack_extra_ms, total.input_shows_ms, total.provisional_age_ms, total.correction_cm];
-    assert_eq!(worst.map(|samples| samples.max().unwrap()), [10.0, 25.0, 85.1, 12.5]);
+    assert_eq!(worst.map(|samples| samples.max().unwrap()), [10.0, 25.0, 85.0, 12.5]);
     let input = Input { body: BodyId(1), number: InputNumber(1), intent: Intent::default() };
     assert_eq!(record.accepted[&Tick(100)], Tally::of(Tick(100), &input));
     assert!(record.lives[0].unsettled.iter().eq([3]) && record.inputs.len() == 1);
@@ -402,5 +402,85 @@ fn a_grid_that_never_comes_counts_for_fifteen_seconds_or_on_a_lower_budget_for_e
             (all.grid_gap_ms.max().map(seconds), all.later_grid_gap_ms.max().map(seconds)),
             (Some(longest_s), later_s)
         );
+    }
+}
+
+/// Each copy is its gate, the kernel's stamp and when it was read.
+fn delivered(copies: [(u16, u64, u64); 2]) -> Record {
+    watched(|[one, _]| {
+        for (gate, arrived, read) in copies {
+            one.1.packet_arrived = at(arrived);
+            show_from(one, (read, gate), Tick(103), Tier::Final { digest: Digest(7) }, &[view(1, 10)]);
+        }
+    })
+}
+
+#[test]
+fn a_tick_counts_for_the_gate_that_sent_it_first_and_from_its_first_reading_in_whichever_order_copies_reach_the_bot()
+ {
+    // The player's own gate is 0, and a stall keeps its copy from being read. The tick starts at 100 ms.
+    for (own_sends, first_sender) in [(440, 0), (600, 1)] {
+        let (own, partners) = ((0, own_sends, 620), (1, 450, 451));
+        for record in [delivered([own, partners]), delivered([partners, own])] {
+            let delivery = &record.deliveries[&Tick(103)];
+            assert!(delivery.gates.keys().eq(&[first_sender]));
+            assert_eq!(delivery.last, Some((at(451), first_sender)));
+            let ages = record.total(|_, _| true).final_age_ms;
+            assert_eq!((ages.count(), ages.max()), (1, Some(351.0)));
+        }
+    }
+}
+
+#[test]
+fn nothing_is_taken_off_a_tick_of_which_every_copy_was_read_late() {
+    let delivery = &delivered([(0, 440, 620), (1, 450, 610)]).deliveries[&Tick(103)];
+    assert_eq!((delivery.last, delivery.last_arrival), (Some((at(610), 0)), at(440)));
+}
+
+#[test]
+fn the_answer_that_was_read_first_counts_in_whichever_order_answers_reach_the_bot() {
+    for (readings, expected_ms) in
+        [([260, 130], 30.0), ([130, 260], 30.0), ([260, 190], 90.0), ([190, 260], 90.0)]
+    {
+        let record = watched(|[one, _]| {
+            let input = send(one, 100);
+            for read in readings {
+                one.0.input_tracker.answer(at(read), input, Answer::Accepted(Tick(100)), &mut one.1);
+            }
+        });
+        let Second { ack_extra_ms, worst, .. } = record.total(|_, _| true);
+        assert_eq!((ack_extra_ms.count(), ack_extra_ms.max()), (1, Some(expected_ms)));
+        assert_eq!(
+            worst.slowest_answer.map(|it| (it.ms, it.since)),
+            (expected_ms > 50.0).then_some((90.0, at(100)))
+        );
+    }
+}
+
+#[test]
+fn an_answer_from_before_the_original_went_is_timed_from_the_copy() {
+    let record = watched(|[(witness, watch), _]| {
+        let input = Stamped { number: InputNumber(1), tick: Tick(100), intent: Intent::default() };
+        witness.input_tracker.made(at(0), input, Band(1), Lead::None, watch);
+        for (millis, to_partner) in [(100, true), (250, false)] {
+            witness.input_tracker.sent(at(millis), to_partner, [input.number].into_iter(), watch);
+        }
+        witness.input_tracker.answer(at(180), input.number, Answer::Accepted(Tick(100)), watch);
+    });
+    assert_eq!(record.total(|_, _| true).ack_extra_ms.max(), Some(80.0));
+}
+
+#[test]
+fn a_second_over_the_ceiling_is_recorded_with_what_each_gate_sent_and_one_just_under_reads_as_under() {
+    for (partners, kbit) in [(7_490, 300.0), (7_520, 300.2)] {
+        let record = watched(|[(witness, watch), _]| {
+            for (millis, gate, bytes) in [(10, 0, 20_000), (500, 3, partners), (900, 0, 10_000)] {
+                witness.add_bytes((at(millis), gate), false, bytes, watch);
+            }
+        });
+        let total = record.total(|_, _| true);
+        assert_eq!(total.kbit.max(), Some(kbit));
+        let excess = (kbit > 300.0).then(|| (at(900), vec![(0, 30_000), (3, 7_520)]));
+        assert_eq!(total.worst.fullest_second.map(|it| (it.ends, it.bytes_by_gate)), excess);
     }
 }

@@ -4,6 +4,7 @@
 //! counted. And TCP joins what waits to be read, and stamps all of it with the arrival of the last byte. Packets that share
 //! such a stamp are spread evenly over the time in which nobody was reading.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayside_wire::Time;
@@ -12,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::bots::prefetch::prefetch_after;
 
 const SECOND: Duration = Duration::from_secs(1);
+/// The guard's.
+pub const WHOLE_BUDGET_KBIT: u16 = 300;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Packet {
@@ -20,30 +23,34 @@ pub struct Packet {
     /// On a stream, when the bot had last read all that there was. The packet came between then and its stamp.
     pub unread_since: Option<Time>,
     pub bytes: u32,
+    pub gate: u16,
 }
 
 /// A window of one second that slides over a player's packets.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Traffic {
-    packets: Vec<(Time, u32)>,
-    /// The stamp of the last packet from a stream, from when those that share it may have come, and their bytes.
-    joined: (Time, Time, Vec<u32>),
+    /// Each with its bytes and its gate.
+    packets: Vec<(Time, u32, u16)>,
+    /// The stamp of the last packet from a stream, from when those that share it may have come, and their bytes and gates.
+    joined: (Time, Time, Vec<(u32, u16)>),
     /// Every second that ends by then has been reported.
     reported: Time,
+    /// If the second that was last reported was over the whole budget: when it ended, and its bytes by gate.
+    pub excess: Option<(Time, Vec<(u16, u32)>)>,
 }
 
 impl Traffic {
     /// About once a second, gives the most bytes that any second has held since the last time. That is a second late, so
     /// that other connections have been read.
-    pub fn add(&mut self, Packet { arrived, unread_since, bytes }: Packet) -> Option<u32> {
+    pub fn add(&mut self, Packet { arrived, unread_since, bytes, gate }: Packet) -> Option<u32> {
         match unread_since {
-            None => self.packets.push((arrived, bytes)),
+            None => self.packets.push((arrived, bytes, gate)),
             // Reading the clocks gives one stamp slightly different times.
-            Some(_) if self.joined.0.0.abs_diff(arrived.0) < 100 => self.joined.2.push(bytes),
+            Some(_) if self.joined.0.0.abs_diff(arrived.0) < 100 => self.joined.2.push((bytes, gate)),
             Some(since) => {
                 self.spread_joined();
                 (self.joined.0, self.joined.1) = (arrived, since.max(self.joined.0).min(arrived));
-                self.joined.2.push(bytes);
+                self.joined.2.push((bytes, gate));
             }
         }
         if self.reported == Time::default() {
@@ -65,25 +72,33 @@ impl Traffic {
     fn spread_joined(&mut self) {
         let (last, since, joined) = &mut self.joined;
         let apart = last.since(*since) / joined.len().max(1) as u32;
-        self.packets.extend(joined.drain(..).rev().zip(0..).map(|(bytes, nth)| (*last - apart * nth, bytes)));
+        let spread = |((bytes, gate), nth): ((u32, u16), u32)| (*last - apart * nth, bytes, gate);
+        self.packets.extend(joined.drain(..).rev().zip(0..).map(spread));
     }
 
     fn report(&mut self, until: Time) -> Option<u32> {
         if self.joined.1 < until && self.joined.0 < until {
             self.spread_joined();
         }
-        self.packets.sort_by_key(|&(at, _)| at);
+        self.packets.sort_by_key(|&(at, ..)| at);
         let (mut first, mut sum, mut most) = (0, 0, None);
-        for &(at, bytes) in self.packets.iter().take_while(|&&(at, _)| at <= until) {
+        for (last, &(at, bytes, _)) in self.packets.iter().take_while(|it| it.0 <= until).enumerate() {
             while self.packets[first].0 + SECOND <= at {
                 (sum, first) = (sum - self.packets[first].1, first + 1);
             }
             sum += bytes;
-            most = most.max((at >= self.reported).then_some(sum));
+            most = most.max((at >= self.reported).then_some((sum, first, last)));
         }
+        self.excess = most.filter(|it| it.0 > 125 * u32::from(WHOLE_BUDGET_KBIT)).map(|(_, first, last)| {
+            let mut by_gate = BTreeMap::<u16, u32>::new();
+            self.packets[first..=last]
+                .iter()
+                .for_each(|&(_, bytes, gate)| *by_gate.entry(gate).or_default() += bytes);
+            (self.packets[last].0, by_gate.into_iter().collect())
+        });
         self.packets.drain(..first);
         self.reported = until;
-        most
+        most.map(|(bytes, ..)| bytes)
     }
 }
 
@@ -95,7 +110,7 @@ mod tests {
     fn most_of(packets: impl IntoIterator<Item = (u64, Option<u64>, u32)>) -> u32 {
         let (mut traffic, time) = (Traffic::default(), |ms: u64| Time(7 + ms * 1000));
         let add = |(ms, since, bytes): (_, Option<_>, _)| {
-            traffic.add(Packet { arrived: time(ms), unread_since: since.map(time), bytes })
+            traffic.add(Packet { arrived: time(ms), unread_since: since.map(time), bytes, gate: 0 })
         };
         let most = packets.into_iter().filter_map(add).max();
         most.max(traffic.rest()).unwrap()

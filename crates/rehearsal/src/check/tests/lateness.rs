@@ -10,7 +10,7 @@ use quayside_world::Tick;
 
 use super::assert_breaks;
 use super::show::{DIRECTOR, GATES, SIMS, Show, replica, time};
-use crate::record::Samples;
+use crate::record::{Receipt, Samples};
 use crate::report::{Stage, Verdict};
 use crate::scenario::Harm;
 
@@ -65,6 +65,24 @@ fn a_tick_that_a_bot_read_late_fails_the_run_and_is_counted_apart_by_its_receive
         assert_breaks(&show, &[4]);
         let ticks = show.check().ticks;
         assert_eq!((ticks.late, ticks.late_by_receive_stamp), (1, by_stamp));
+    }
+}
+
+#[test]
+fn of_two_copies_the_first_that_was_sent_names_the_gate_and_the_first_that_was_read_gives_the_time() {
+    // The tick starts at 5 s, and gate 1 hears of it 420 ms later. Each copy is its gate, when it was sent and when read.
+    let cases = [
+        ([(0, 5.33, 5.60), (1, 5.43, 5.44)], &[][..]),
+        ([(0, 5.44, 5.44), (1, 5.43, 5.60)], &[4]),
+        ([(0, 5.33, 5.60), (1, 5.43, 5.51)], &[4]),
+    ];
+    for (copies, broken) in cases {
+        let [one, other] = copies.map(|(gate, sent, read)| Receipt::of_copy(gate, time(sent), time(read)));
+        assert_eq!(one.join(other), other.join(one));
+        let mut show = Show::flawless();
+        show.hold_up(&[GATES[1]], 5.31, 5.42);
+        show.evidence.record.deliveries.entry(Tick(151)).or_default().receive(one.join(other));
+        assert_breaks(&show, broken);
     }
 }
 
@@ -191,8 +209,11 @@ fn a_guard_is_not_judged_in_a_fault_but_its_figure_is_never_softened() {
 
 #[test]
 fn neither_a_fault_nor_warm_up_excuses_too_much_traffic() {
+    let at_the_edge = [(5, 300.0, Verdict::Pass), (5, 300.01, Verdict::Fail)];
     for (second, kbit, verdict) in
         [(5, 290.0, Verdict::Pass), (5, 310.0, Verdict::Fail), (0, 310.0, Verdict::Fail)]
+            .into_iter()
+            .chain(at_the_edge)
     {
         let mut show = Show::flawless();
         show.evidence.record.second_mut(second).kbit = Samples::from_iter([kbit]);

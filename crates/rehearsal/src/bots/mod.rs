@@ -278,8 +278,13 @@ impl Performance {
             _ if gates % of == 0 => role.first_gate(gates) * of / gates,
             _ => nth * of / players,
         };
+        // A gate's witnesses are next to each other, and so take its threads in turn.
+        let thread_of = |nth: usize, role: &Role| {
+            let threads = self.gate_threads.get(role.first_gate(gates)).copied()??;
+            (part as usize >= of).then(|| (witnesses_before(nth) % usize::from(threads.get())) as u8)
+        };
         let ours = roles.into_iter().enumerate().filter(|(nth, role)| part_of(*nth, role) == part as usize);
-        ours.map(|(_, role)| role).collect()
+        ours.map(|(nth, role)| Role { gate_thread: thread_of(nth, &role), ..role }).collect()
     }
 
     /// Players who share connections have no packets of their own to compare, and so no control.

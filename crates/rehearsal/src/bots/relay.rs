@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quayside_wire::Time;
+use quayside_wire::{INPUT_WINDOW, Time};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -13,8 +13,9 @@ use super::exchange::Outbox;
 use super::sockets::Finding;
 use super::switchboard::{ConnectionSeat, LineId};
 
-/// A packet for a relay spends this much of its link's delay on the way there, and then waits for its time.
-pub const LEAD: Duration = Duration::from_millis(50);
+/// A packet for a relay leaves up to this long before its link would deliver it, and waits there for its time. So a stall of the
+/// bot's machine does not hold up what a real player would have had on the way already.
+pub const LEAD: Duration = INPUT_WINDOW;
 
 /// Some bytes follow each.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -49,6 +50,8 @@ pub struct Tidings {
 pub struct Sequence {
     next: u32,
     early: BTreeMap<u32, (Tidings, Vec<u8>)>,
+    /// When the last packet that a relay was given for it is due.
+    pub last_errand: Time,
 }
 
 impl Sequence {

@@ -40,6 +40,8 @@ pub struct Role {
     pub decodes: bool,
     /// It reaches the log through a feeder, and not through a gate.
     pub is_fed: bool,
+    /// A witness asks for one, so that every thread has some. Other players' fall to chance.
+    pub gate_thread: Option<u8>,
     pub banned: Option<Duration>,
     /// For what it decides as it plays.
     pub seed: u64,
@@ -136,6 +138,7 @@ fn deal_crowd(crowd: &Crowd, index: usize, first_player: u64, seed: u64) -> Vec<
         cues: Vec::new(),
         decodes: decodes(nth, crowd.count),
         is_fed: false,
+        gate_thread: None,
         banned: None,
         seed: rng.u64(..),
     };

@@ -10,7 +10,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::prefetch::prefetch_line;
-use super::relay::{Errand, LEAD, Relay, Sequence, Tidings};
+use super::relay::{Errand, Relay, Sequence, Tidings};
+use super::role::Role;
 use super::sockets::{Finding, News, Sockets};
 use super::timetable::Timetable;
 use super::wheel::Slot;
@@ -88,6 +89,8 @@ pub struct Switchboard<'a> {
     shared: Vec<ConnectionId>,
     /// The lines of this group's bots that are [at their gates](ConnectionSeat::is_at_gate), here or elsewhere.
     in_use: FxHashMap<LineId, Sequence>,
+    /// By player, of those who ask for one.
+    gate_threads: FxHashMap<u32, u8>,
     pub relay: Relay,
     /// All that had come by then has been handed to the players.
     pub all_read_at: Time,
@@ -100,7 +103,12 @@ fn lock(sockets: &Mutex<Sockets>) -> MutexGuard<'_, Sockets> {
 }
 
 impl<'a> Switchboard<'a> {
-    pub fn new(performance: &'a Performance, sockets: &'a Mutex<Sockets>, clock: Clock) -> Switchboard<'a> {
+    pub fn new(
+        performance: &'a Performance,
+        roles: &[Role],
+        sockets: &'a Mutex<Sockets>,
+        clock: Clock,
+    ) -> Switchboard<'a> {
         let (lines, connections, shared, in_use, all_read_at, most_lines) = Default::default();
         let relay = Relay::new(performance.part as u16);
         Switchboard {
@@ -111,6 +119,7 @@ impl<'a> Switchboard<'a> {
             connections,
             shared,
             in_use,
+            gate_threads: roles.iter().filter_map(|it| Some((it.player.0 as u32, it.gate_thread?))).collect(),
             relay,
             all_read_at,
             most_lines,
@@ -188,8 +197,13 @@ impl<'a> Switchboard<'a> {
 
     fn dial(&mut self, now: Time, first_seat: ConnectionSeat) -> io::Result<ConnectionId> {
         let (performance, gate) = (self.performance, usize::from(first_seat.gate));
-        let connection =
-            lock(self.sockets).hub.dial(&performance.gates[gate], performance.transport_to(gate))?;
+        let (route, transport) = (&performance.gates[gate], performance.transport_to(gate));
+        let connection = match self.gate_threads.get(&first_seat.line.player) {
+            Some(&thread) if transport == Transport::WebTransport => {
+                lock(self.sockets).hub.dial_thread(route, thread)?
+            }
+            _ => lock(self.sockets).hub.dial(route, transport)?,
+        };
         let (is_open, seats, seated, outbox) = Default::default();
         self.lines.insert(connection, Line { first_seat, is_open, seats, seated, heard: now, outbox });
         self.connections.insert(first_seat.line, connection);
@@ -227,7 +241,10 @@ impl<'a> Switchboard<'a> {
 
     /// Has the bots of its gate's machine send it `at` that time. Says whether they will, as far as is known here.
     pub fn send_by_relay(&mut self, on: ConnectionSeat, at: Time, packet: &[u8]) -> bool {
-        self.in_use.contains_key(&on.line).then(|| self.relay.ask(on, at, Errand::Send, packet)).is_some()
+        let Some(sequence) = self.in_use.get_mut(&on.line) else { return false };
+        sequence.last_errand = sequence.last_errand.max(at);
+        self.relay.ask(on, at, Errand::Send, packet);
+        true
     }
 
     /// `bye` frees the seat, if others go on using its connection.
@@ -241,11 +258,16 @@ impl<'a> Switchboard<'a> {
     }
 
     fn leave(&mut self, on: ConnectionSeat, how: Errand, bye: &[u8]) {
-        if self.in_use.remove(&on.line).is_some() && !self.connections.contains_key(&on.line) {
-            // After every packet that is on its way there.
-            self.relay.ask(on, self.clock.now() + LEAD + Duration::from_millis(1), how, bye);
-        } else {
-            self.run_errand(on, how, bye);
+        let (now, here) = (self.clock.now(), self.connections.get(&on.line));
+        match self.in_use.remove(&on.line) {
+            // After every packet that a relay has been given, which this group may be if the bot has moved since.
+            Some(Sequence { last_errand, .. }) if here.is_none() || last_errand >= now => {
+                here.and_then(|it| self.lines.get_mut(it))
+                    .into_iter()
+                    .for_each(|it| it.seats[0] = Some(ELSEWHERE));
+                self.relay.ask(on, now.max(last_errand) + Duration::from_millis(1), how, bye);
+            }
+            _ => _ = self.run_errand(on, how, bye),
         }
     }
 

@@ -127,12 +127,12 @@ impl<'a> BotGroup<'a> {
             packet: Vec::new(),
             spare: Slot::default(),
         };
+        let mut board = Switchboard::new(performance, roles, sockets, clock);
         let mut roles: Vec<_> = roles.iter().collect();
         roles.sort_by_key(|role| role.phase);
         let player = |(index, role): (u32, &Role)| Player::new(index, role, &group_state);
         let players: Vec<_> = (0..).zip(roles).map(player).collect();
         let mut line = Line::default();
-        let mut board = Switchboard::new(performance, sockets, clock);
         for player in &players {
             let index = line.add(player.moment(0), Time::default());
             board.relay.take_in(player.number(), 0, index as u32);

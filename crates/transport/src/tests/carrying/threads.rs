@@ -85,6 +85,27 @@ fn connections_spread_over_threads_and_stay_with_theirs_when_the_players_address
 }
 
 #[test]
+fn a_caller_who_asks_for_a_thread_gets_it() {
+    let identity = Identity::self_signed();
+    let (mut threads, gate) = hubs(&identity);
+    let mut players = End::new(Hub::dialling(&Trust::Pinned(vec![identity.hash()])).unwrap());
+    let (started, mut expected) = (Instant::now(), [0; 3]);
+    for asked in [2, 2, 0, 1, 2, 0, 1, 1] {
+        players.hub.dial_thread(&gate.into(), asked).unwrap();
+        expected[usize::from(asked)] += 1;
+        while threads.iter().map(|thread| thread.opened.len()).sum::<usize>() < expected.iter().sum() {
+            assert!(started.elapsed() < Duration::from_secs(40));
+            players.turn();
+            for thread in &mut threads {
+                thread.turn();
+                thread.opened.iter().for_each(|&id| thread.hub.admit(id, 1));
+            }
+        }
+        assert!(threads.iter().map(|thread| thread.opened.len()).eq(expected));
+    }
+}
+
+#[test]
 fn a_few_websockets_are_dealt_evenly() {
     let identity = Identity::self_signed();
     let (mut threads, gate) = hubs(&identity);

@@ -153,6 +153,9 @@ pub struct Probes {
     pub worst_stall_ms: f64,
     /// The furthest that the quickest seemed to be from taking no time. Two machines' clocks differ by no more.
     pub clocks_apart_ms: f64,
+    /// The most that any seemed to come before it was sent. Two machines' clocks differ by at least that.
+    #[serde(default)]
+    pub clocks_surely_apart_ms: f64,
 }
 
 /// One occurrence of a scenario's fault.

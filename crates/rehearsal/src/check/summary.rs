@@ -182,6 +182,7 @@ fn unwritten(evidence: &Evidence) -> Vec<(Option<Address>, Range<Time>)> {
 /// A wrong answer fails a run even if it is void. Slowness does not, as the rehearsal may be to blame.
 fn decide(evidence: &Evidence, walk: &Walk, troubles: &Troubles, report: &Report) -> (Verdict, Vec<String>) {
     let mut reasons = Vec::from_iter(evidence.manifest.mishaps.iter().cloned().chain(fell_behind(evidence)));
+    reasons.extend(clocks_differ(evidence));
     reasons.extend(super::fed::flaw(evidence));
     reasons.extend(evidence.record.census.differences());
     reasons.extend(super::gaps::in_the_evidence(evidence, walk));
@@ -221,6 +222,14 @@ fn fell_behind(evidence: &Evidence) -> Option<String> {
     let places = Vec::from_iter(evidence.record.parts_behind.iter().map(place));
     let is_a_fleet = evidence.manifest.hosts.iter().any(|host| host.machine.is_some());
     Some(if is_a_fleet && !places.is_empty() { format!("{why}, on {}", places.join(", ")) } else { why })
+}
+
+/// Bots time windows and ages by their own machine's clock, so they would err by as much, in either direction.
+fn clocks_differ(evidence: &Evidence) -> Option<String> {
+    let ms = Some(evidence.manifest.probes?.clocks_surely_apart_ms).filter(|&ms| ms > CLOCKS_AGREE_MS)?;
+    Some(format!(
+        "two machines' clocks were at least {ms:.0} ms apart, so the bots' times are wrong; keep them in step with NTP"
+    ))
 }
 
 fn notes(evidence: &Evidence, walk: &Walk) -> Vec<String> {

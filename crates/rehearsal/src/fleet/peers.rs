@@ -197,6 +197,7 @@ impl Peer {
             stalled: stalls.clone().filter(|&ms| ms > STALLED_FROM_MS).count() as u64,
             worst_stall_ms: stalls.fold(0.0, f64::max),
             clocks_apart_ms: quickest.abs() as f64 / 1000.0,
+            clocks_surely_apart_ms: (-quickest).max(0) as f64 / 1000.0,
         }
     }
 }
@@ -209,6 +210,7 @@ impl Probes {
             stalled: self.stalled + other.stalled,
             worst_stall_ms: self.worst_stall_ms.max(other.worst_stall_ms),
             clocks_apart_ms: self.clocks_apart_ms.max(other.clocks_apart_ms),
+            clocks_surely_apart_ms: self.clocks_surely_apart_ms.max(other.clocks_surely_apart_ms),
         }
     }
 }
@@ -276,7 +278,14 @@ mod tests {
         };
         assert_eq!(
             peer.probes(&(1..5)),
-            Probes { sent: 4, lost: 1, stalled: 1, worst_stall_ms: 120.0, clocks_apart_ms: 3.0 }
+            Probes {
+                sent: 4,
+                lost: 1,
+                stalled: 1,
+                worst_stall_ms: 120.0,
+                clocks_apart_ms: 3.0,
+                clocks_surely_apart_ms: 3.0
+            }
         );
     }
 }

@@ -261,7 +261,7 @@ fn network(
     )
 }
 
-fn probes(Probes { sent, lost, stalled, worst_stall_ms, clocks_apart_ms }: Probes) -> String {
+fn probes(Probes { sent, lost, stalled, worst_stall_ms, clocks_apart_ms, .. }: Probes) -> String {
     format!(
         "{sent} between machines, {lost} lost, {stalled} held up for over 50 ms (at worst {worst_stall_ms:.0}); \
          clocks within {clocks_apart_ms:.1} ms"

@@ -252,3 +252,18 @@ fn a_fleet_says_on_which_machine_the_bots_fell_behind() {
     assert_eq!(report.verdict, Verdict::Void);
     assert!(report.reasons[0].ends_with("at 3 s, on machine 1 (with gate-1)"), "{:?}", report.reasons);
 }
+
+#[test]
+fn a_fleet_whose_clocks_differ_is_void_and_says_so_first() {
+    for (clocks_surely_apart_ms, verdict) in [(5.0, Verdict::Fail), (60.0, Verdict::Void)] {
+        let mut show = Show::flawless();
+        show.evidence.record.second_mut(5).accepted_late = 1000;
+        show.evidence.manifest.probes =
+            Some(crate::manifest::Probes { clocks_surely_apart_ms, ..Default::default() });
+        let report = show.check();
+        assert_eq!(
+            (report.verdict, report.reasons[0].contains("clocks")),
+            (verdict, verdict == Verdict::Void)
+        );
+    }
+}

@@ -19,6 +19,7 @@ pub mod priority;
 pub mod process;
 pub mod sabotage;
 pub mod stalls;
+pub mod tcp;
 pub mod timings;
 pub mod typed;
 

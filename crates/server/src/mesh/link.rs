@@ -15,7 +15,7 @@ use socket2::{SockRef, TcpKeepalive};
 use super::Route;
 use super::backlog::Backlog;
 use super::callers::Origin;
-use super::frame::{self, Deframer, EncodedInputs, Flaw, Hello};
+use super::frame::{self, Channel, Deframer, EncodedInputs, Flaw, Hello};
 
 /// The most that is read from one connection, or written to it, before the part gets its turn.
 const TURN: usize = 512 << 10;
@@ -29,6 +29,8 @@ const CONNECT_WITHIN: Duration = Duration::from_millis(250);
 const GREET_WITHIN: Duration = Duration::from_secs(2);
 /// What the kernel has taken can no longer be dropped when it goes stale, so it is given little.
 const UNSENT_IN_KERNEL: u32 = 256 << 10;
+/// For 5 MB a second while a round trip takes 200 ms. Only a peer that has proved who it is may fill it.
+const PROMPT_WINDOW: u32 = 1 << 20;
 /// With a move of every replica of the largest layout.
 const LONGEST_HELLO: usize = 64 << 10;
 /// Gates face the public, so one that is broken into must not be able to fill the others' memory.
@@ -200,6 +202,9 @@ impl Link {
                     ours.accept(self.provenance.insert(theirs.provenance))?;
                     (self.greeted, self.place) = (true, theirs.place);
                     self.moves = theirs.moves;
+                    if self.route.is_some_and(|route| route.channel == Channel::Prompt) {
+                        quayside_host::tcp::make_room(&self.stream, PROMPT_WINDOW);
+                    }
                 }
             }
         }

@@ -71,7 +71,7 @@ impl AnswerTimes {
             belated.ack_extra_ms.record(ms);
             if ms > ANSWERED_WITHIN_MS {
                 WaitingInput { ms, since, body, number, stamp, gate, unread_ms: Some(unread_ms) }
-                .keep_if_worse(&mut belated.worst.slowest_answer);
+                    .keep_if_worse(&mut belated.worst.slowest_answer);
             }
         }
     }

@@ -35,6 +35,8 @@ pub enum Finding {
     LeftLate,
     /// A packet that a relay was to send then has only now left.
     RelayedLate(Time),
+    /// The relay's first turn after then came only now, and the window of an input in this packet had closed meanwhile.
+    RelayedPastWindow(Time),
     Closed,
 }
 

@@ -1,8 +1,10 @@
 //! A group's share of the [relaying](crate::bots::relay): its mail, and the bots that leave it and come to it.
 
 use std::io;
+use std::ops::Range;
+use std::time::Duration;
 
-use quayside_wire::{TICK, Terms, Time};
+use quayside_wire::{INPUT_WINDOW, TICK, Terms, Time, Up, envelopes};
 use serde::{Deserialize, Serialize};
 
 use super::BotGroup;
@@ -14,6 +16,9 @@ use crate::bots::sockets::Finding;
 use crate::bots::switchboard::{ConnectionSeat, LineId};
 use crate::bots::wheel::{Slot, Wheel};
 use crate::record::MOST_BEHIND;
+
+/// An errand is due at a whole millisecond, a group turns in every other one, and a stand-in takes a turn that is 2 ms late.
+const PUNCTUAL_WITHIN: Duration = Duration::from_millis(5);
 
 pub struct Mailroom<'a> {
     exchange: &'a Exchange,
@@ -84,7 +89,8 @@ impl BotGroup<'_> {
         Ok(())
     }
 
-    /// A packet that leaves late is timed as if it had not, so that counts against the venue.
+    /// A packet that leaves late is timed as if it had not, so that counts against the venue. One that leaves with the turn in
+    /// which it is due is in an input's window only if that was still open, as one is that the bot sends itself.
     fn run_errands(&mut self, Mailroom { errands, due, .. }: &mut Mailroom) {
         let now = self.clock.now();
         while errands.take(now.0 / 1000, due).is_some() {
@@ -96,11 +102,21 @@ impl BotGroup<'_> {
                     }
                     if now > at + TICK {
                         self.board.relay.tell(on, now, Finding::RelayedLate(at), &[]);
+                    } else if now <= at + PUNCTUAL_WITHIN && self.closes_a_window(at..now, packet) {
+                        self.board.relay.tell(on, now, Finding::RelayedPastWindow(at), packet);
                     }
                 }
             }
         }
         self.board.flush_own_lines();
+    }
+
+    /// Of any input in the packet.
+    fn closes_a_window(&self, span: Range<Time>, packet: &[u8]) -> bool {
+        let Some(schedule) = self.group_state.watch.schedule() else { return false };
+        let mut inputs = envelopes(packet).flatten().filter_map(Up::inputs).flat_map(|(_, inputs)| inputs);
+        let last_closed = schedule.tick_at(span.end - INPUT_WINDOW);
+        span.contains(&schedule.window_closes(last_closed)) && inputs.any(|it| it.tick == last_closed)
     }
 
     pub(super) fn send_mail(&mut self, room: &mut Mailroom) -> io::Result<()> {

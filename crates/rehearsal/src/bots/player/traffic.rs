@@ -141,6 +141,16 @@ impl Player {
             sockets::Finding::RelayedLate(due) => {
                 self.witness.iter_mut().for_each(|witness| witness.note_relayed_late(due..read_at));
             }
+            sockets::Finding::RelayedPastWindow(due) => {
+                let Some(witness) = &mut self.witness else { return };
+                let body = witness.body();
+                for (_, inputs) in
+                    envelopes(packet).flatten().filter_map(Up::inputs).filter(|it| it.0 == body)
+                {
+                    let numbers = inputs.map(|input| input.number);
+                    witness.input_tracker.left_later(due..read_at, numbers, &group_state.watch);
+                }
+            }
             sockets::Finding::Closed => self.lose(read_at, on, group_state),
             sockets::Finding::Packet { arrived, .. } if self.fed.is_some() => {
                 self.receive_fed((read_at, arrived), on, packet, group_state);

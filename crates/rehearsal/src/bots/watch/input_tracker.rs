@@ -1,6 +1,8 @@
 //! One body's inputs, from their making to their answers.
 
 use std::collections::VecDeque;
+use std::num::NonZero;
+use std::ops::Range;
 use std::time::Duration;
 
 use quayside_wire::{Answer, INPUT_WINDOW, MAX_LEAD_TICKS, Refusal, Stamped, TICK, Time};
@@ -21,6 +23,9 @@ const USUALLY_KEPT: usize = 128;
 const MOST_KEPT: usize = 8192;
 /// So far only a partner has been sent it.
 const NOT_YET: u8 = u8::MAX;
+/// In place of a count of packets: too many to count, and none after all.
+const MANY: u8 = u8::MAX - 1;
+const ALL_LEFT_LATE: u8 = u8::MAX;
 /// For how long a resend must get the original answer (P2).
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 
@@ -41,17 +46,18 @@ enum Outcome {
 }
 
 /// How long an input took to show, and for how long ticks lacked it, in tenths of a millisecond.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Showing([u16; 2]);
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Showing(NonZero<u16>, u16);
 
 impl Showing {
     fn new(millis: [f64; 2]) -> Showing {
-        Showing(millis.map(|ms| (ms * 10.0).ceil() as u16))
+        let [shown, missing] = millis.map(|ms| (ms * 10.0).ceil() as u16);
+        Showing(NonZero::new(shown).unwrap_or(NonZero::<u16>::MIN), missing)
     }
 
     fn record(self, (body, gate): (BodyId, u16), (number, entry): (InputNumber, &Entry), watch: &mut Watch) {
         // Half a step less, as the samplers round up again.
-        let [shown, missing] = self.0.map(|tenths| (f64::from(tenths) - 0.5) / 10.0);
+        let [shown, missing] = [self.0.get(), self.1].map(|tenths| (f64::from(tenths) - 0.5) / 10.0);
         watch.samplers.input_shows_ms.record(shown);
         watch.samplers.input_missing_ms.record(missing);
         if missing > watch.counts.worst.longest_missing.map_or(0.0, |worst| worst.ms) {
@@ -68,12 +74,13 @@ struct Entry {
     /// When it first went onto the socket or, until then, when it was made.
     at: Time,
     intent: Intent,
-    /// If it `has_shown` and is not yet known to be accepted.
-    showing: Showing,
-    has_shown: bool,
+    /// If it has shown, and was not yet known to be accepted.
+    showing: Option<Showing>,
     outcome: Option<Outcome>,
     band: Band,
     arrived: bool,
+    /// How many packets with it were to go in its window, less those that a relay has said did not.
+    timely_packets: u8,
     /// If a partner had its copy first: how many milliseconds later it went to the player's own gate.
     own_gate_after: u8,
     /// Its link would have delivered it in its window, but the venue had left the player without a gate.
@@ -100,6 +107,11 @@ impl Entry {
     fn is_from_an_older_schedule(&self, now: Time, watch: &Watch) -> bool {
         let may_be_early = watch.start_of(self.stamp) > now + TICK * (MAX_LEAD_TICKS as u32 - 1);
         now > self.at + INPUT_WINDOW && may_be_early
+    }
+
+    /// Such a one is counted only as it is retired, since a relay's word that it left late may come after its answer.
+    fn is_refused_as_late(&self) -> bool {
+        self.outcome == Some(Outcome::Refused(Refusal::Late))
     }
 
     /// After a partner has had its copy.
@@ -239,11 +251,11 @@ impl InputTracker {
             stamp: input.tick,
             at: now,
             intent: input.intent,
-            showing: Showing::default(),
-            has_shown: false,
+            showing: None,
             outcome: None,
             band,
             arrived: false,
+            timely_packets: 0,
             own_gate_after: 0,
             was_held_up: false,
             lead,
@@ -265,7 +277,14 @@ impl InputTracker {
         for number in numbers {
             self.lowest_sent[0] = Some(self.lowest_sent[0].map_or(number.0, |lowest| lowest.min(number.0)));
             let is_new = number.0 > self.arrived;
-            match self.entry(number) {
+            let mut entry = self.entry(number);
+            if let Some(entry) = entry.as_mut().filter(|it| now <= watch.start_of(it.stamp) + INPUT_WINDOW) {
+                entry.timely_packets = match entry.timely_packets {
+                    ALL_LEFT_LATE => 1,
+                    count => MANY.min(count + 1),
+                };
+            }
+            match entry {
                 // It was made in an outage, and the schedule has restarted since. It is counted where it was made.
                 Some(entry) if is_new && !entry.arrived && entry.is_from_an_older_schedule(now, watch) => {
                     (entry.arrived, entry.timed) = (true, false);
@@ -283,6 +302,25 @@ impl InputTracker {
         }
         while self.entry(InputNumber(self.arrived + 1)).is_some_and(|entry| entry.arrived) {
             self.arrived += 1;
+        }
+    }
+
+    /// A packet with these was noted for the start of this span, and left at its end.
+    pub fn left_later(
+        &mut self,
+        span: Range<Time>,
+        numbers: impl Iterator<Item = InputNumber>,
+        watch: &Watch,
+    ) {
+        for number in numbers {
+            let closes_meanwhile =
+                |it: &&mut Entry| span.contains(&(watch.start_of(it.stamp) + INPUT_WINDOW));
+            let Some(entry) = self.entry(number).filter(closes_meanwhile) else { continue };
+            entry.timely_packets = match entry.timely_packets {
+                1 => ALL_LEFT_LATE,
+                count @ 2..MANY => count - 1,
+                other => other,
+            };
         }
     }
 
@@ -335,8 +373,8 @@ impl InputTracker {
             let tally = Tally::of(entry.stamp, &Input { body: self.body, number, intent: entry.intent });
             self.accepted += tally;
             *watch.accepted.entry(entry.stamp).or_default() += tally;
-            if entry.has_shown {
-                entry.showing.record((self.body, self.gate), (number, &entry), watch);
+            if let Some(showing) = entry.showing {
+                showing.record((self.body, self.gate), (number, &entry), watch);
             }
         }
         if self.honest && entry.timed {
@@ -352,7 +390,9 @@ impl InputTracker {
             };
             self.answer_times.note_first(exchange, watch);
         }
-        watch.count(&entry, self.honest, self.gate);
+        if !entry.is_refused_as_late() {
+            watch.count(&entry, self.honest, self.gate);
+        }
     }
 
     /// Provisional state for `tick` has come, in which the body has had its inputs up to `last`.
@@ -370,7 +410,7 @@ impl InputTracker {
                 );
                 match entry.outcome {
                     Some(Outcome::Accepted) => showing.record(whose, (number, entry), watch),
-                    _ => (entry.showing, entry.has_shown) = (showing, true),
+                    _ => entry.showing = Some(showing),
                 }
             }
             self.shown += 1;
@@ -415,7 +455,7 @@ impl InputTracker {
         if unsettled {
             self.unsettled.insert(number.0);
         }
-        if entry.outcome.is_none() && self.is_owed_answers {
+        if entry.is_refused_as_late() || entry.outcome.is_none() && self.is_owed_answers {
             watch.count(&entry, self.honest, self.gate);
         }
         if self.honest && (unsettled || watch.lists_every_input) {
@@ -431,15 +471,16 @@ impl InputTracker {
 }
 
 impl Watch {
-    /// Once for each input: at its first answer, or when it is given up.
+    /// Once for each input: at its first answer, or when it is retired.
     fn count(&mut self, entry: &Entry, honest: bool, gate: u16) {
         let closes = self.start_of(entry.stamp) + INPUT_WINDOW;
         let accepted = entry.outcome == Some(Outcome::Accepted);
-        let in_window = entry.was_held_up || entry.arrived && entry.at <= closes;
+        let left_late = entry.is_refused_as_late() && entry.timely_packets == ALL_LEFT_LATE;
+        let in_window = entry.was_held_up || entry.arrived && entry.at <= closes && !left_late;
         let delivered = self.transits.delivered(entry.at, gate);
         let is_past_window = self.transits.on_the_slowest_clock(entry.at) > closes;
-        let delivered_in_window = entry.was_held_up || entry.arrived && delivered <= closes;
-        if honest && entry.at <= closes && entry.outcome == Some(Outcome::Refused(Refusal::Late)) {
+        let delivered_in_window = entry.was_held_up || entry.arrived && delivered <= closes && !left_late;
+        if honest && entry.at <= closes && entry.is_refused_as_late() && !left_late {
             self.samplers.refused_with_ms_to_spare.record(millis_between(entry.at, closes));
         }
         let (bands, accepted_late) =

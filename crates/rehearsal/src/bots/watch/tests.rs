@@ -484,3 +484,27 @@ fn a_second_over_the_ceiling_is_recorded_with_what_each_gate_sent_and_one_just_u
         assert_eq!(total.worst.fullest_second.map(|it| (it.ends, it.bytes_by_gate)), excess);
     }
 }
+
+#[test]
+fn a_refused_input_was_in_its_window_unless_every_packet_that_was_meant_to_be_left_after_it() {
+    // A copy was due at 299 ms and left at 301. The original went then, and word of the copy came before or after the answer.
+    for (original, is_told_first, in_window) in
+        [(300, true, 1), (300, false, 1), (305, true, 0), (305, false, 0)]
+    {
+        let record = watched(|[(witness, watch), _]| {
+            let (tracker, number) = (&mut witness.input_tracker, InputNumber(1));
+            let input = Stamped { number, tick: Tick(100), intent: Intent::default() };
+            tracker.made(at(0), input, Band(1), Lead::None, watch);
+            tracker.sent(at(299), true, [number].into_iter(), watch);
+            tracker.sent(at(original), false, [number].into_iter(), watch);
+            for is_word in [is_told_first, !is_told_first] {
+                match is_word {
+                    true => tracker.left_later(at(299)..at(301), [number].into_iter(), watch),
+                    false => tracker.answer(at(330), number, Answer::Refused(Refusal::Late), watch),
+                }
+            }
+        });
+        let counts = record.total(|_, _| true).inputs[1];
+        assert_eq!([counts.sent, counts.refused, counts.in_window], [1, 1, in_window]);
+    }
+}

@@ -1,5 +1,7 @@
 # Trunks that redial
 
+[The cause was found later](why-a-connection-stood-still.md), and the redial was taken out.
+
 ## The problem
 
 The best run of the peak on shared machines was [void for its relays alone](a-full-house-on-shared-machines.md#the-sixteenth-question): some packets left 5.3 s late, while no bot was over 0.31 s behind.

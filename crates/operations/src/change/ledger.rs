@@ -157,16 +157,25 @@ pub fn last_change(config: &Config, operator_token: &str) -> Option<Account> {
 
 /// Asks each voter once, and waits for no more answers than decide it.
 pub fn ask_voters(change: &Change, tls: &Arc<ClientConfig>) -> Option<Outcome> {
-    let ((answer, answers), mut heard) = (mpsc::channel(), vec![None; change.voters.len()]);
+    tally(&hear_voters(change, tls, Duration::MAX))
+}
+
+/// The same, but once most are heard to have given up, which is enough for a round, it waits only so long for each of the rest.
+pub fn hear_voters(change: &Change, tls: &Arc<ClientConfig>, grace: Duration) -> Vec<Option<Ballot>> {
+    let ((answer, answers), mut heard) = (mpsc::channel(), vec![None::<Ballot>; change.voters.len()]);
     for (nth, (&machine, address)) in change.voters.iter().enumerate() {
         let (line, path, answer) = (Line::new(machine, address, tls), ballot_path(change), answer.clone());
         std::thread::spawn(move || answer.send((nth, line.get(&path, "").ok().flatten())));
     }
     drop(answer);
-    answers.into_iter().find_map(|(nth, ballot)| {
+    while tally(&heard).is_none() {
+        let has_most = 2 * heard.iter().flatten().filter(|it| it.round > 0).count() > heard.len();
+        let Ok((nth, ballot)) = answers.recv_timeout(if has_most { grace } else { Duration::MAX }) else {
+            break;
+        };
         heard[nth] = ballot;
-        tally(&heard)
-    })
+    }
+    heard
 }
 
 pub fn ballot_path(change: &Change) -> String {

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, RwLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, bail, ensure};
@@ -27,12 +27,15 @@ use serde::Serialize;
 use super::outdated::Outdated;
 use super::readiness;
 use crate::change::decision::{Ballot, tally};
-use crate::change::ledger::{Entry, Ledger, ask_voters, ballot_path};
+use crate::change::ledger::{Entry, Ledger, ballot_path, hear_voters};
 use crate::change::line::{Line, challenge_of};
 use crate::change::orders::{Build, Change, Description, Order, SILENCE};
 use crate::change::programs::{self, sha256};
 use crate::change::staging::{PROGRAM, Staging, walk};
 use crate::launcher::Launcher;
+
+/// A round of the vote may last this long times its number, so that one is long enough for any disk.
+const ROUND: Duration = Duration::from_millis(500);
 
 /// Only the supervisor's own thread touches its children.
 pub struct HaltRequest {
@@ -168,6 +171,7 @@ impl Desk {
 
     /// Settles a change whose command has gone, or takes too long.
     fn watch(&self) {
+        let mut round = None;
         loop {
             let (open, contact) = {
                 let ledger = self.ledger();
@@ -176,7 +180,7 @@ impl Desk {
             if let Some(Entry { change, .. }) = open.filter(|it| it.ballot.outcome.is_none()) {
                 let is_too_long = |halted: Instant| halted.elapsed() > change.longest_stop;
                 if contact.is_none_or(|it| it.heard.elapsed() > SILENCE || it.halted.is_some_and(is_too_long))
-                    && let Err(error) = self.give_up(&change)
+                    && let Err(error) = self.give_up(&change, &mut round)
                 {
                     tracing::warn!("cannot settle the change: {error:#}");
                     thread::sleep(SILENCE);
@@ -186,17 +190,31 @@ impl Desk {
         }
     }
 
-    fn give_up(&self, change: &Change) -> anyhow::Result<()> {
-        // If its own vote cannot be synced, the others' may do.
-        let voted = self.mark(change.id, Ballot::give_up);
-        if !voted.as_ref().is_ok_and(|it| it.outcome.is_some()) {
-            let own =
-                change.voters.keys().map(|&it| voted.as_ref().ok().copied().filter(|_| it == self.name));
-            let trust = self.trust()?;
-            let outcome = tally(&Vec::from_iter(own)).or_else(|| ask_voters(change, &trust));
-            self.mark(change.id, |ballot| ballot.learn(outcome))?;
+    /// `round` is the change and the round that it was last in, and since when.
+    fn give_up(&self, change: &Change, round: &mut Option<((u64, u32), Instant)>) -> anyhow::Result<()> {
+        // If its own ballot cannot be synced, the others' may do.
+        let given_up = self.mark(change.id, Ballot::give_up);
+        let own = given_up.as_ref().copied().unwrap_or_default();
+        if own.outcome.is_some() {
+            return Ok(());
         }
-        voted.map(drop)
+        round.take_if(|it| it.0 != (change.id, own.round));
+        let since = round.get_or_insert(((change.id, own.round), Instant::now())).1;
+        let (nth, patience) =
+            (change.voters.keys().position(|&it| it == self.name), ROUND * own.round.max(1));
+        let is_overdue = since.elapsed() > patience;
+        let mut heard = match (nth, change.voters.len()) {
+            (Some(_), 1) => vec![Some(own)],
+            _ => hear_voters(change, &self.trust()?, patience / 5),
+        };
+        let mut advanced = Ok(());
+        if let Some(nth) = nth.filter(|_| tally(&heard).is_none()) {
+            advanced = self
+                .mark(change.id, |it| it.advance(nth, &heard, is_overdue))
+                .map(|it| heard[nth] = Some(it));
+        }
+        self.mark(change.id, |ballot| ballot.learn(tally(&heard)))?;
+        given_up.and(advanced)
     }
 
     /// A voter that has switched may have the new authority's certificate.

@@ -61,7 +61,7 @@ impl Conductor {
         let (mut carrier, mut course) = (Carrier::new(&self.lines, &self.plan, PATIENCE)?, Course::default());
         let tls = keys::client_trusting(&[new.keys_folder(), draft.keys()])?;
         let (is_decided, lost) = (AtomicBool::new(false), OnceLock::new());
-        // Whether it asks for votes to go, or has all give up. Both at once could split the vote, until a dead voter is back.
+        // Whether it asks for votes to go, or has all give up. Both at once could leave the outcome to later rounds, in the stop.
         let asks_to_go = OnceLock::new();
         thread::scope(|scope| {
             self.lines

@@ -1,6 +1,6 @@
 //! One command changes a running cluster, or leaves it as it was.
 
-mod deployment;
+pub mod deployment;
 mod every_write;
 mod sizes;
 mod stalls;
@@ -63,6 +63,15 @@ fn conduct(
     before: Step,
     mut meddle: impl FnMut(&mut Deployment),
 ) -> Result<(), Failure> {
+    conduct_past(cluster, before, |cluster, step| _ = (step == before).then(|| meddle(cluster)))
+}
+
+/// The same, with `meddle` called before every step.
+fn conduct_past(
+    cluster: &mut Deployment,
+    before: Step,
+    mut meddle: impl FnMut(&mut Deployment, Step),
+) -> Result<(), Failure> {
     let config = cluster.config();
     let wish = Wish {
         shards: Some(config.layout.shards % 2 + 1),
@@ -72,7 +81,10 @@ fn conduct(
         ..Wish::new(&config.path, "test").unwrap()
     };
     let (attempt, mut has_come) = (cluster.begin_attempt(), false);
-    let mut tell = |step| has_come |= (step == before).then(|| meddle(cluster)).is_some();
+    let mut tell = |step| {
+        meddle(cluster, step);
+        has_come |= step == before;
+    };
     let outcome = Conductor::survey(wish).and_then(|it| it.conduct(false, &mut tell));
     println!("meddling before {before:?}: {outcome:?}");
     match outcome.map(drop).map_err(|why| Failure { attempt, said: format!("{why:#}") }) {
@@ -425,7 +437,27 @@ fn the_show_goes_on_without_a_machine_that_dies_with_its_new_disks_staged() {
     });
 }
 
-/// If one voter were told to go and another to give up, only the dead one could settle it.
+/// The first would lead the first round. The second gives up as it starts, and the third votes to go.
+#[test]
+fn a_switch_is_decided_without_a_dead_voter_though_another_has_restarted() {
+    story(|| {
+        let mut cluster = Deployment::open(3, "--store store");
+        let meddle = |cluster: &mut Deployment, step| match step {
+            Step::Voting => {
+                [0, 1].into_iter().for_each(|machine| cluster.kill(machine));
+                cluster.start(1);
+            }
+            // It has been decided by then. The log itself waits for a machine that has died so soon before a restart.
+            Step::Starting => cluster.start(0),
+            _ => {}
+        };
+        conduct_past(&mut cluster, Step::Voting, meddle)
+            .unwrap_or_else(|failure| failure.was_not_to_be(&cluster));
+        assert_eq!(cluster.settle(), 2);
+        cluster.close();
+    });
+}
+
 #[test]
 fn a_command_that_has_begun_the_vote_tells_nobody_to_give_up() {
     story(|| {

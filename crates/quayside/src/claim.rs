@@ -63,7 +63,7 @@ impl Options {
                      cluster, or, if that has stopped, claim that branch. To leave the branch out, run this again."
                 );
             }
-            return Ok(ExitCode::SUCCESS);
+            return agree_to_its_retention(&config).map(|()| ExitCode::SUCCESS);
         }
         let operator = Operator::new(config)?;
         if Sharing::of(&operator.config, &place) == Sharing::Scattered {

@@ -2,11 +2,14 @@
 //! from the real cluster, and its file may ask for less to be kept. So an archive's file can make the store keep more, and only
 //! an operator's command can make it keep less. See `journal/bugs/bug-a-trial-prunes-the-real-store.md`.
 
+use std::time::Duration;
+
 use object_store::PutMode;
-use quayside_host::config::Retention;
+use quayside_host::config::{Age, Retention};
 use serde::{Deserialize, Serialize};
 
-use super::{History, HistoryError, sealed, unless_lost};
+use super::history::date_of;
+use super::{History, HistoryError, Kind, sealed, unless_lost};
 
 const NAME: &str = "retention.json";
 
@@ -29,11 +32,28 @@ impl History {
     }
 
     /// For an archive of the live cluster, with what its file says. A store that has no record is new, or has just been taken
-    /// over from an earlier release by an operator's command. It is given that setting as it is.
+    /// over from an earlier release, perhaps by a trial. It takes no `keep_for` that that release cannot have been going by.
     pub(super) fn offer_retention(&self, own: Retention) -> Result<(), HistoryError> {
         let recorded = self.recorded_retention()?;
-        let agreed = recorded.map_or(own, |it| it.or_more(own));
+        let agreed = match (recorded, own.keep_for) {
+            (Some(recorded), _) => recorded.or_more(own),
+            // Pruning lags by far less than the age itself.
+            (None, Some(Age(age))) if self.kept_before_the_last_opening()? / 2 > age => {
+                Retention { keep_for: None, ..own }
+            }
+            (None, _) => own,
+        };
         if recorded == Some(agreed) { Ok(()) } else { self.agree_to(agreed) }
+    }
+
+    /// How old the oldest segment was while the generation before still ran. Its last segments may have been written long
+    /// after that, by the upgrade, so this goes by its last checkpoint.
+    fn kept_before_the_last_opening(&self) -> Result<Duration, HistoryError> {
+        let opened = self.ticks(Kind::Opening)?.last().map_or(0, |it| it.0.0);
+        let checkpoints = self.wait(self.list(Kind::Checkpoint.folder(), ".bin"))?;
+        let ran_at = checkpoints.iter().rfind(|it| it.0 < opened).map(|it| date_of(&it.1));
+        let oldest = self.segment_dates()?.first().map(|it| it.1);
+        Ok(ran_at.zip(oldest).map_or(Duration::ZERO, |(ran_at, oldest)| ran_at.since(oldest)))
     }
 
     fn recorded_retention(&self) -> Result<Option<Retention>, HistoryError> {

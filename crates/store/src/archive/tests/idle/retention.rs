@@ -368,3 +368,27 @@ fn a_store_of_an_earlier_release_keeps_its_clusters_setting_and_takes_a_new_one_
     hall.history.agree_to(MAKES_ROOM).unwrap();
     assert_eq!(hall.history.agreed_retention().unwrap(), MAKES_ROOM);
 }
+
+#[test]
+fn a_store_of_an_earlier_release_takes_no_shorter_age_than_it_has_evidently_been_kept_for() {
+    let (folder, day) = (tempfile::tempdir().unwrap(), Duration::from_secs(86_400));
+    let mut hall = Hall::in_folder(folder.path());
+    hall.have_a_visit().unwrap();
+    // It ran for 30 days, and was upgraded 100 days later.
+    for (name, days) in [(Kind::Segment.name(Tick(60)), 130), (Kind::Checkpoint.name(Tick(600)), 100)] {
+        let file = fs::File::options().write(true).open(folder.path().join(name)).unwrap();
+        file.set_modified(std::time::SystemTime::now() - days * day).unwrap();
+    }
+    fs::create_dir_all(folder.path().join(Kind::Opening.folder())).unwrap();
+    fs::write(folder.path().join(Kind::Opening.name(Tick(900))), "only its name counts").unwrap();
+    for (days, is_taken) in [(1, false), (14, false), (29, true), (365, true)] {
+        let own = Retention { keep_for: Some(quayside_host::config::Age(days * day)), ..MAKES_ROOM };
+        hall.history.offer_retention(own).unwrap();
+        assert_eq!(
+            hall.history.agreed_retention().unwrap(),
+            if is_taken { own } else { MAKES_ROOM },
+            "{days} days"
+        );
+        fs::remove_file(folder.path().join("retention.json")).unwrap();
+    }
+}

@@ -10,4 +10,19 @@
 
 **Test.** `upgrade_refuses_to_take_over_with_folders_that_were_left_behind_when_they_were_carried`.
 
-**Cost.** Two upgrades in a row need a start in between. Folders that were gathered once, and used after the cluster had run again, still pass: the archives then open a branch, and `status` exits 1.
+**Cost.** Two upgrades in a row need a start in between.
+
+## Folders that were gathered before the cluster last ran
+
+Those still passed. On real processes the venue went on without a stored ban, in a branch, and only `status` said so.
+
+**Cause.** The same: nothing on the operator's machine shows it, and the machines are stopped, so `upgrade` cannot ask them.
+
+**Fix.** The first to see both is an archive, as it starts. If its outbox has an upgrade's opening, and its own copy goes on from the old generation in another way, it ends with code 2 and says what to do.
+No lane gets a first state without two archives, so nobody joins and no input is accepted. A restore's opening is let through, as it may give ticks up knowingly, and so is a trial's.
+
+**Test.** `an_upgrade_of_folders_that_were_gathered_before_the_cluster_last_ran_does_not_open`.
+
+**Cost.** The mistake now costs a second stop. The folders that last ran must have been kept, as the manual says, or else `restore` is needed.
+
+**What is left.** `upgrade` itself still exits 0. The control group of the generation that cannot open still confirms an operator's call, which is lost with it.

@@ -142,3 +142,55 @@ fn upgrade_refuses_to_take_over_with_folders_that_were_left_behind_when_they_wer
     let output = quayside(top, "upgrade --data show --anew --take-over");
     assert!(String::from_utf8_lossy(&output.stderr).contains("have never run"), "{output:?}");
 }
+
+#[test]
+fn an_upgrade_of_folders_that_were_gathered_before_the_cluster_last_ran_does_not_open() {
+    let (_turn, top, network) = (take_turn(), tempfile::tempdir().unwrap(), fastrand::u16(..).to_le_bytes());
+    let top = top.path();
+    let hosts = [1, 2, 3].map(|host| format!("127.{}.{}.{host}", network[0] | 1, network[1])).join(",");
+    succeed(
+        top,
+        &format!(
+            "init --hosts {hosts} --nodes 3 --players 100 --gate-threads 1 --first-port 12400 --out show"
+        ),
+    );
+    let config = Config::load(&top.join("show/cluster.toml")).unwrap();
+    let parts_of = |machine: &MachineId| top.join(format!("real-{}/parts", machine.0));
+    let has_ban = |machine: &MachineId, player: u64| {
+        let calls = quayside(top, &format!("replay show/machines/{}/history --calls", machine.0)).stdout;
+        String::from_utf8_lossy(&calls).contains(&format!("ban player {player}"))
+    };
+    let run_until_a_ban_is_stored = |player| {
+        let _machines = start(top, &config, "real");
+        ban(top, player);
+        wait_until("every copy has it", || config.machines().iter().all(|it| has_ban(it, player)));
+    };
+    let upgrade = |gathered: &str| {
+        fs::rename(top.join(gathered), top.join("show/parts")).unwrap();
+        succeed(top, "upgrade --data show --anew --take-over");
+        config.machines().iter().for_each(|it| fs::remove_dir_all(parts_of(it)).unwrap());
+    };
+    for (player, gathered) in [(1, "early"), (2, "late")] {
+        run_until_a_ban_is_stored(player);
+        config.machines().iter().for_each(|it| copy(&parts_of(it).join("."), &top.join(gathered)));
+    }
+
+    upgrade("early");
+    let (mut machines, mut refusals) = (start(top, &config, "real"), 0);
+    wait_until("every archive has refused", || {
+        for machine in &mut machines {
+            for (part, status) in machine.reap() {
+                let said = machine.last_words(part);
+                assert!(status.code() == Some(2) && said.contains("gathered before"), "{part}: {said}");
+                refusals += 1;
+            }
+        }
+        refusals == config.layout.archives().count()
+    });
+    drop(machines);
+
+    fs::remove_dir_all(top.join("show/parts")).unwrap();
+    upgrade("late");
+    run_until_a_ban_is_stored(3);
+    assert!(config.machines().iter().all(|it| has_ban(it, 2)));
+}

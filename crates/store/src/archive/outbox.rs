@@ -12,6 +12,7 @@ use quayside_world::Tick;
 use super::course::another_course;
 use super::own_copy::id_of;
 use super::{History, HistoryError, Kind, StoredFile, Unpacked, unless_lost};
+use crate::generation::FINDINGS;
 
 pub(super) const OUTBOX: &str = "outbox";
 
@@ -65,6 +66,41 @@ impl Outbox {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether an upgrade has made it from logs that the cluster has since gone on from, as an archive's own copy shows.
+    /// A restore may give stored ticks up, but an upgrade never does.
+    pub fn is_outdated_by(&self, copy: &History) -> Result<bool, HistoryError> {
+        let files = self.files().map_err(|error| self.failed(error))?;
+        let sound = |kind: Kind| {
+            let name = kind.name(last_opening(&files)?);
+            Unpacked::of(&files.iter().find(|it| it.name == name)?.bytes).ok()
+        };
+        let Some((ours, checkpoint)) = sound(Kind::Opening).zip(sound(Kind::Checkpoint)) else {
+            return Ok(false);
+        };
+        let (Ok(opening), Ok(None)) = (ours.opening(), checkpoint.after_register(FINDINGS)) else {
+            return Ok(false);
+        };
+        let follows = point_before(FileId { tick: opening.tick, kind: FileKind::Opening }, Some(&ours));
+        let chain = copy.chain()?;
+        for &(tick, kind) in chain.iter().filter(|it| it.1 == Kind::Opening || Some(*it) == chain.last()) {
+            let read = copy.read(kind, tick, |file| {
+                let opens = kind == Kind::Opening && file.opening()?.pruned.is_none();
+                Ok((file.header.clone(), opens, file.link()))
+            });
+            let Some((header, opens, link)) = unless_lost(read)?.filter(|it| it.0.world == ours.header.world)
+            else {
+                continue;
+            };
+            let goes_on = tick > follows.tick
+                || (tick == follows.tick && kind == Kind::Segment && link != follows.link);
+            let is_a_rival = opens && header.generation == ours.header.generation && link != ours.link();
+            if is_a_rival || (header.generation < ours.header.generation && goes_on) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub(super) fn is_there(&self) -> Result<bool, HistoryError> {

@@ -27,7 +27,7 @@ Such a spare now does nothing but warn, and `repair` refuses such a file.
 
 ## What is left
 
-The order rests on a clock only when the file is older than the last mark, as in a restore from an old backup. If the operator's clock is then behind the time of the last switch, old notes still count.
+A restore from an old backup has a file that is older than the last mark. So [the store notes the mark too](bugs/bug-a-restore-behind-the-last-switch.md). The order rests on a clock only if no segment has been stored since the last switch, or if one store is restored twice.
 A machine with no replica needs its new bundle, as the manual has always said.
 
 ## Numbers

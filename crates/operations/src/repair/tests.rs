@@ -206,16 +206,6 @@ fn rival_moves_end_the_same_in_any_order_and_a_copy_at_other_addresses_ignores_t
 }
 
 #[test]
-#[should_panic(expected = "the lost world's moves count")]
-fn a_restore_from_an_old_file_ends_all_moves_though_the_operators_clock_is_behind() {
-    let (mut restored, mut moves) = (cluster("c"), takes_over(cluster("c"), 0, 2).unwrap().1.moves());
-    moves.epoch.0 = moves.epoch.next().0 + 86_400_000;
-    restored.open_epoch();
-    restored.follow(&moves);
-    assert!(restored.moves().posts.is_empty(), "the lost world's moves count");
-}
-
-#[test]
 fn an_operators_move_shuts_nobody_out_until_every_group_has_released_the_holder() {
     let (_, mut config) = takes_over(cluster("c"), 0, 2).unwrap();
     let mut look = |released: &[&str], running: &[&str]| {

@@ -3,8 +3,9 @@
 use std::fs;
 use std::path::Path;
 
+use quayside_cluster::protocol::address::MachineId;
 use quayside_host::Config;
-use quayside_host::config::Size;
+use quayside_host::config::{Ports, Size, Spare};
 use quayside_host::membership::{Found, Stamp};
 use quayside_log::Residents;
 use quayside_operations::launcher::Signal;
@@ -16,7 +17,6 @@ use serde_json::Value;
 use crate::generations::{succeed, unpack};
 use crate::operator::operate;
 use crate::released::unpacked;
-use crate::show::Show;
 use crate::up::Up;
 use crate::worlds::{archived, contents, copy};
 use crate::{quayside, take_turn, wait_until};
@@ -303,15 +303,45 @@ fn a_folder_that_has_lost_its_stamp_is_not_taken_for_one_of_the_first_format() {
 }
 
 #[test]
-#[should_panic(expected = "the store lacks the last call")]
-fn the_store_has_all_that_was_confirmed_in_whichever_order_the_parts_are_stopped() {
-    let size = Size { nodes: 3, gates: 1, gate_threads: Some(2), shards: 1, machines: 3 };
-    let (mut show, config) = Show::without_a_crowd(size, &[]);
-    wait_until("history has begun", || archived(&config) > Tick::OPENING);
-    config.layout.archives().for_each(|archive| show.launcher.kill(archive));
-    let said = operate(&config, "ban 9").unwrap();
-    let tick = Tick(said.split(' ').nth(1).unwrap().parse().unwrap());
-    show.launcher.store_the_last_ticks(Signal::INT);
-    show.launcher.stop();
-    assert!(History::of(&config).unwrap().end().unwrap() >= tick, "the store lacks the last call");
+fn a_restore_from_an_old_file_ends_all_moves_though_the_operators_clock_is_behind() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let size = Size { nodes: 2, gates: 1, gate_threads: Some(1), shards: 1, machines: 3 };
+    let mut lost = Config::new(top.path().join("show/cluster.toml"), size.layout());
+    lost.place(size, Ports::local()).unwrap();
+    let old = Config { path: top.path().join("new/cluster.toml"), ..lost.clone() };
+    // The last switch was a day ahead of this computer's clock.
+    lost.epoch.0 = lost.epoch.next().0 + 86_400_000;
+    for config in [&lost, &old] {
+        fs::create_dir(config.beside("")).unwrap();
+        config.save().unwrap();
+    }
+    let up = Up::start(top.path(), 2);
+    wait_until("history has begun", || archived(&up.config) > Tick::OPENING);
+    up.stop(Signal::INT);
+    let spare = Spare { machine: MachineId(3), zone: None, host: "127.0.0.1".into(), first_port: 7005 };
+    lost.move_to("control-2".parse().unwrap(), &spare).unwrap();
+    assert!(!lost.moves().posts.is_empty());
+
+    succeed(top.path(), "restore --store show/history --data new");
+    let mut restored = Config::load(&old.path).unwrap();
+    restored.follow(&lost.moves());
+    assert!(restored.epoch > lost.epoch && restored.moves().posts.is_empty(), "the lost world's moves count");
+}
+
+/// A trial whose file keeps more has raised the store's record, and its fork is mended with this command.
+#[test]
+fn to_claim_a_branch_tells_the_store_what_to_keep_as_any_claim_does() {
+    let top = unpacked();
+    let (folder, store) = (top.path(), top.path().join("store"));
+    fs::rename(folder.join("show/history"), &store).unwrap();
+    History::in_folder(&store).unwrap().agree_to(Default::default()).unwrap();
+    let mut config = Config::load(&folder.join("show/cluster.toml")).unwrap();
+    (config.store, config.history) =
+        (store.display().to_string(), serde_json::from_str(r#"{"keep_for": "1h"}"#).unwrap());
+    config.save().unwrap();
+    let is_recorded =
+        || fs::read_to_string(store.join("retention.json")).unwrap().contains(r#""keep_for":""#);
+    assert!(!is_recorded());
+    succeed(folder, "claim --config show/cluster.toml --branch root");
+    assert!(is_recorded());
 }

@@ -9,6 +9,7 @@ use object_store::PutMode;
 use quayside_cluster::Address;
 use quayside_cluster::protocol::lineage::{Lineage, WorldId};
 use quayside_history::{BranchId, Line};
+use quayside_host::config::Epoch;
 use quayside_host::files::Files;
 use quayside_world::Tick;
 use serde::{Deserialize, Serialize};
@@ -42,12 +43,15 @@ pub(super) struct EndNote {
     /// In a restore's: the lost cluster's archives all had one folder, so the new ones are expected to share this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_all: bool,
+    /// That of the cluster's file, which a restore from an older file must pass.
+    #[serde(default)]
+    pub epoch: Epoch,
 }
 
 impl EndNote {
     fn of(&Lineage { world, generation, .. }: &Lineage, copies: usize) -> EndNote {
-        let (archive, places, awaits_all) = Default::default();
-        EndNote { world, generation, segment: Tick::OPENING, copies, archive, places, awaits_all }
+        let (archive, places, awaits_all, epoch) = Default::default();
+        EndNote { world, generation, segment: Tick::OPENING, copies, archive, places, awaits_all, epoch }
     }
 
     fn on_disk(path: &Path) -> Option<EndNote> {
@@ -64,11 +68,17 @@ pub struct LastStored {
     archive: Address,
     copies: usize,
     places: BTreeMap<String, CopyPlace>,
+    epoch: Epoch,
 }
 
 impl LastStored {
     pub fn of(archive_folder: &Path, archive: Address, copies: usize) -> LastStored {
-        LastStored { path: archive_folder.join(NAME), archive, copies, places: BTreeMap::new() }
+        let (places, epoch) = Default::default();
+        LastStored { path: archive_folder.join(NAME), archive, copies, places, epoch }
+    }
+
+    pub fn in_epoch(self, epoch: Epoch) -> LastStored {
+        LastStored { epoch, ..self }
     }
 
     /// For an archive that keeps a copy of its own there.
@@ -99,7 +109,7 @@ impl LastStored {
     /// For a segment that is in the store. History is whole without the notes, so a failure holds nothing up.
     pub fn note(&self, history: &History, ours: &Lineage, segment: Tick) {
         let (archive, places) = (Some(self.archive.to_string()), self.places.clone());
-        let note = EndNote { segment, archive, places, ..EndNote::of(ours, self.copies) };
+        let note = EndNote { segment, archive, places, epoch: self.epoch, ..EndNote::of(ours, self.copies) };
         if let Err(error) = history.put_note(&note) {
             tracing::debug!(%error, "cannot note in the store where it ends");
         }
@@ -124,6 +134,11 @@ impl History {
             notes.extend(copy.end_note(copy.line()?.tip())?);
         }
         Ok(notes)
+    }
+
+    /// The latest that any archive is known to have run in.
+    pub(crate) fn last_epoch(&self) -> Result<Epoch, HistoryError> {
+        Ok(self.end_notes()?.iter().map(|it| it.epoch).max().unwrap_or_default())
     }
 
     pub(super) fn end_note(&self, branch: BranchId) -> Result<Option<EndNote>, HistoryError> {

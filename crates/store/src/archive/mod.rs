@@ -19,6 +19,7 @@ mod folder;
 mod format;
 mod history;
 mod holes;
+mod idle_end;
 mod keeper;
 mod last_stored;
 mod latest_calls;

@@ -80,6 +80,8 @@ struct Shipment {
     /// Of the segments among them.
     links: Vec<Point>,
     end: (Tick, Head),
+    /// Its last segment, if that is left out though it has bodies.
+    idle_end: Option<StoredFile>,
 }
 
 impl Shipment {
@@ -135,7 +137,7 @@ impl Uploader {
         let place = post
             .zip(real(&config.beside("")))
             .map(|(post, home)| CopyPlace::new(post.host(), &home.join(&config.store)));
-        let last_stored = Some(LastStored::of(folder, archive, copies).at(place));
+        let last_stored = Some(LastStored::of(folder, archive, copies).at(place).in_epoch(config.epoch));
         let store_has_stayed = is_copied_with_its_store && Whereabouts::store_has_stayed(config);
         let whereabouts = is_copied_with_its_store.then(|| Whereabouts::of(config, archive));
         Uploader {
@@ -417,6 +419,7 @@ impl Uploader {
         {
             tracing::debug!(%error, "cannot note what has been stored");
         }
+        shipment.idle_end.iter().filter(|_| self.standing.0).for_each(|it| view.note_idle_end(it));
         self.note_end(&view, ours, shipment.segments().last().filter(|_| self.standing.0));
         if self.is_live() {
             self.note_whereabouts(ours);
@@ -492,10 +495,13 @@ impl Uploader {
     fn pack(&self, upload: &Upload) -> Shipment {
         let header = Header::new(&upload.lineage, &self.build);
         let (first, mut head) = (upload.tick_logs[0].tick_events.tick, upload.after);
-        let (mut segments, mut links) = (Vec::new(), Vec::new());
+        let (mut segments, mut links, mut idle_end) = (Vec::new(), Vec::new(), None);
         for tick_logs in upload.tick_logs.chunks(SEGMENT_TICKS as usize) {
+            let (before, segment) = (head, Segment::of(tick_logs));
             let file;
-            (file, head) = StoredFile::segment_unless_idle(&header, head, &Segment::of(tick_logs));
+            (file, head) = StoredFile::segment_unless_idle(&header, before, &segment);
+            idle_end = (file.is_none() && head.idle.has_bodies())
+                .then(|| StoredFile::segment(&header, before, &segment).0.with_receipt(upload.receipt));
             links.extend(file.is_some().then_some(Point::from(head)));
             segments.extend(file.map(|file| file.with_receipt(upload.receipt)));
         }
@@ -504,7 +510,7 @@ impl Uploader {
             .map(|(it, register)| StoredFile::checkpoint(&header, it, &abridge(it.checkpoint.tick, register)))
             .chain(segments)
             .collect();
-        Shipment { after: (first - 1, upload.after), files, links, end: (upload.last(), head) }
+        Shipment { after: (first - 1, upload.after), files, links, end: (upload.last(), head), idle_end }
     }
 
     fn mend(&self, history: &History, missing: Tick, is_claimed: bool) -> Result<(), HistoryError> {

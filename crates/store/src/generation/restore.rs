@@ -111,12 +111,17 @@ pub enum RestoredKeys {
 /// Prepares the disks of `config`'s parts in `home`, and its store. The disks are a draft until a
 /// [`Handover`](super::Handover) is committed.
 pub fn restore(request: &Request, config: &Config, home: &Home, build: &str) -> anyhow::Result<Restored> {
-    let mut tries = 0;
+    let (mut tries, mut has_gone_on) = (0, false);
     loop {
-        let sources = Sources::open(request).map_err(|error| request.unusable(error))?;
+        let mut sources = Sources::open(request).map_err(|error| request.unusable(error))?;
+        if !has_gone_on {
+            sources.history = sources.history.with_idle_end().map_err(|error| request.unusable(error))?;
+        }
         tries += 1;
         match restore_from(&sources, request, config, home, build) {
             Err(_) if sources.history.is_worth_another_try(tries) => {}
+            // Its cluster runs, and might overtake every try.
+            Err(_) if !has_gone_on && sources.history.check_idle_end_is_last().is_err() => has_gone_on = true,
             outcome => return outcome,
         }
     }
@@ -165,6 +170,7 @@ fn restore_from(
         let is_certain = archived.loses_after().is_some();
         return Err(Loss { after, is_certain, findings, census, undone }.into());
     }
+    source.check_idle_end_is_last().map_err(unusable)?;
     let last_call = ending.residents.calls.iter().rfind(|call| call.refused.is_none()).cloned();
     let ticket_keys =
         choose_ticket_keys(&mut ending.residents, &mut findings, keeps_older_key, config, home)?;
@@ -181,7 +187,9 @@ fn restore_from(
         true => config.venue.clone(),
         false => ending.replayer.world().venue().clone().with_stage_kept(),
     };
-    let config = &Config { venue, ..config.clone() };
+    // The file may be older than the last switch, and this computer's clock behind it. Moves of that time would then count.
+    let epoch = config.epoch.max(source.last_epoch().map_err(unusable)?.next());
+    let config = &Config { venue, epoch, ..config.clone() };
     let generation = Generation::after(ending, Some(&findings), !take_over, build)?;
     let lineage = generation.genesis.lineage;
 

@@ -238,6 +238,64 @@ fn one_who_only_stands_costs_two_files_a_minute_and_every_tick_of_theirs_can_be_
     assert_eq!(hall.history.replay_to_kept(&stretch, &kept).unwrap().world().digest(), hall.world.digest());
 }
 
+/// Restores into a new folder, and gives the last tick, and the digest to which the new store replays.
+fn restored_from(store: &std::path::Path, take_over: bool) -> (Tick, Digest) {
+    use quayside_host::config::{Ports, Size, StorePlace};
+    let (top, size) = (tempfile::tempdir().unwrap(), Size::for_this_computer(2, 100));
+    let home = quayside_host::home::Home(top.path().into());
+    let mut config = quayside_host::Config::new(home.config(), size.layout());
+    config.place(size, Ports::local()).unwrap();
+    config.store = if take_over { store.display().to_string() } else { "history".into() };
+    let request = crate::generation::Request {
+        stores: vec![StorePlace::Folder(store.into())],
+        branch: None,
+        take_over,
+        old_parts: Vec::new(),
+        old_config: None,
+        accepts_loss_after: None,
+        keeps_older_key: None,
+    };
+    let findings = crate::generation::restore(&request, &config, &home, "test").unwrap().findings;
+    assert_eq!((findings.flaw, findings.passed_over), (None, None));
+    let history = History::of(&config).unwrap();
+    let lost = &history.stretches().unwrap()[0];
+    let entries = Vec::from_iter(history.follow(lost, Tick::OPENING).flat_map(|it| it.unwrap().0.entries));
+    let opening = history.state(lost, Tick::OPENING).unwrap();
+    let replayed = crate::archive::replay(&opening, lost.rules().unwrap(), &entries).unwrap();
+    (findings.whole_through, replayed.world().digest())
+}
+
+#[test]
+fn a_restore_of_an_idle_crowd_goes_on_from_the_last_tick_that_was_shipped() {
+    for (segments, take_over) in [(1, false), (14, true), (29, false), (30, true), (31, false)] {
+        let (mut hall, folder) = (with_one_who_stands(), tempfile::tempdir().unwrap());
+        let stored = History::in_folder(folder.path()).unwrap();
+        hall.history.copy_to(&stored, |_, _| true).unwrap();
+        stored.put(&[hall.history.claim().unwrap().unwrap().file()]).unwrap();
+        hall.history = stored;
+        hall.stand_empty(1800 - hall.world.tick().0 % 1800);
+        (0..segments).for_each(|_| hall.ship(60, |_| {}).unwrap());
+        let last = (hall.world.tick(), hall.world.digest());
+        assert_eq!(hall.history.end().unwrap().0, last.0.0 / 1800 * 1800);
+        assert_eq!(restored_from(folder.path(), take_over), last, "after {segments} segments");
+    }
+}
+
+#[test]
+fn an_idle_end_counts_only_until_history_goes_on() {
+    let mut hall = with_one_who_stands();
+    hall.stand_empty(2100 - hall.world.tick().0 % 1800);
+    let end = |hall: &Hall| {
+        hall.history.along(&hall.history.line().unwrap()).with_idle_end().unwrap().segments().unwrap()
+    };
+    assert_eq!(end(&hall).last().unwrap().0, hall.world.tick());
+    let reader = hall.history.along(&hall.history.line().unwrap()).with_idle_end().unwrap();
+    assert!(reader.check_idle_end_is_last().is_ok());
+    hall.ship(60, |it| it.leaves.extend((it.tick.0 % 60 == 1).then_some((VISITOR, LotId(0))))).unwrap();
+    assert_eq!(end(&hall), hall.history.segments().unwrap());
+    assert!(reader.check_idle_end_is_last().is_err());
+}
+
 #[test]
 fn the_kept_checkpoint_is_rebuilt_from_idle_ticks_in_which_a_shows_rules_have_run() {
     let (mut hall, games) = (with_one_who_stands(), Module::new(GAMES.into()));

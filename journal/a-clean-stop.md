@@ -20,8 +20,38 @@ We also went by the last seal, and gave up when that stood still for 3 s. On a s
 
 **Cost.** A stop takes about 3 s longer, and 10 s if the store is away.
 
-**What is left.** Machines that are stopped one after another, while a later one's gate still takes inputs, lose the majority with up to 3 s unstored. The last machine says so, and nothing is lost while `parts/` is kept.
-Nor can anything be stored once the archives have been stopped first. The expected failure is `the_store_has_all_that_was_confirmed_in_whichever_order_the_parts_are_stopped`.
+## In any order
+
+That left machines which are stopped one after another. The second took the log's majority away while the third's gate still took inputs, and up to 3 s of those stayed unstored. Parts that run by themselves did not wait at all.
+
+| Option | |
+|---|---|
+| The second supervisor stops the other machines' gates | It has no token, and should have none. Those gates would also have to be started again if the stop was a mistake |
+| Each supervisor watches the others, and stops its own gates | Every machine would poll every replica all the time, and parts that run by themselves have no supervisor |
+| The log holds an entry that closes it | It would have to be opened again by whoever starts next, and is a stored format |
+| **A replica that has been asked to end, and finds that some group cannot do without it, tells all replicas so ten times a second** | Chosen. For a second after each such word, a replica's shell drops inputs, joins and calls. To the parts that is a lossy network, so neither they nor consensus change, and nothing needs undoing |
+
+The reason against the third option of the first table was that a leader cannot tell who is leaving. The one who leaves can: it marks itself, and then reads every replica's `/moves`. Of two that are stopped together, at least one sees the other.
+A replica counts as absent only if its monitor does not answer **and** its inner port takes no connection. Otherwise a starved monitor would cost a rolling restart 3 s of inputs.
+
+A supervisor gives its replicas and archives notice with SIGURG, which a part that is still starting ignores, and does the waiting as before. It also starts any archive of its own that has died.
+A part that gets SIGTERM without notice waits for itself, but only if history cannot be stored without it. So a rolling restart of such parts costs one look.
+
+**A wrong guess.** A supervisor that had just started its dead archives found their ports closed, and gave up at once, as "no archive runs".
+
+Three machines with a gate each were stopped in turn under nine players, in five orders, by either signal, and then restored. These are the accepted inputs that the store lacked:
+
+| | Runs | Inputs lost in each |
+|---|---|---|
+| Before | 5 | 18 to 27 |
+| After, with a copy on each machine | 5 | 0 |
+| After, with a shared store | 5 | 0 |
+
+**Cost.** When a stop takes a majority away, inputs are refused from its start, and not 3 s later. The units and manifests give a part 30 s to end, and not 10. A stop now waits 15 s for a store that is away, as a standby archive must take over when the first machine had the one on duty.
+
+**What is left.** If most archives are on machines that are stopped first, the show goes on without them, as it must, and nothing can write to the store. The last supervisor says so, and nothing is lost while `parts/` is kept.
+Only a `restore` that reads the logs' ends could mend that. The expected failure is `the_store_has_all_that_was_confirmed_though_the_archives_machines_were_stopped_first`.
+A supervisor that is stopped after the majority has gone still warns, as it cannot know that an earlier one has seen to it.
 
 ## Bans, dismissals and keys
 

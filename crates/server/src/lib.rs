@@ -6,6 +6,7 @@ pub mod ask;
 pub mod drive;
 mod effort;
 pub mod gate;
+pub mod last_ticks;
 mod log;
 pub mod mesh;
 pub mod monitor;
@@ -17,6 +18,7 @@ mod run;
 pub mod shell;
 mod signals;
 mod stand_ins;
+mod stopping;
 mod uptime;
 pub mod whereabouts;
 

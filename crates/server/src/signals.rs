@@ -1,5 +1,6 @@
 //! What a part is told by signal: SIGTERM to hand its work over and leave, SIGINT to leave at once, and
 //! SIGUSR1 to read its sabotage again. It also notes SIGCONT, by which it knows that it has been stopped.
+//! SIGURG is a supervisor's notice that it will soon be told to leave: unlike the others, it does not end a part that is starting.
 
 use std::io::{self, Read};
 use std::sync::Arc;
@@ -7,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use mio::net::UnixStream;
 use mio::{Interest, Registry, Token};
-use signal_hook::consts::{SIGCONT, SIGINT, SIGTERM, SIGUSR1, SIGXFSZ};
+use signal_hook::consts::{SIGCONT, SIGINT, SIGTERM, SIGURG, SIGUSR1, SIGXFSZ};
 use signal_hook::{flag, low_level::pipe};
 
 pub struct Signals {
@@ -15,6 +16,7 @@ pub struct Signals {
     stop: Arc<AtomicBool>,
     sabotage: Arc<AtomicBool>,
     woken: Arc<AtomicBool>,
+    notice: Arc<AtomicBool>,
     bell: UnixStream,
 }
 
@@ -32,11 +34,16 @@ impl Signals {
         flag::register(SIGXFSZ, Arc::default())?;
         let woken = Arc::new(AtomicBool::new(true));
         flag::register(SIGCONT, woken.clone())?;
-        Ok(Signals { woken, drain: catch(SIGTERM)?, stop: catch(SIGINT)?, sabotage: catch(SIGUSR1)?, bell })
+        let (drain, stop, notice) = (catch(SIGTERM)?, catch(SIGINT)?, catch(SIGURG)?);
+        Ok(Signals { woken, drain, stop, notice, sabotage: catch(SIGUSR1)?, bell })
     }
 
     pub fn must_leave(&self) -> bool {
         self.drain.load(SeqCst) || self.must_stop()
+    }
+
+    pub fn has_notice(&self) -> bool {
+        self.notice.load(SeqCst)
     }
 
     pub fn must_stop(&self) -> bool {

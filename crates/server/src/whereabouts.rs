@@ -32,6 +32,9 @@ pub struct Whereabouts {
     /// It has been asked to end.
     #[serde(default)]
     pub is_going: bool,
+    /// A replica's: the log cannot go on without it, and has been told to take nothing new.
+    #[serde(default)]
+    pub closes_the_log: bool,
     /// An archive's: by the schedule, however far the log is behind that.
     #[serde(default)]
     pub present_tick: Option<Tick>,

@@ -2,7 +2,6 @@
 
 mod child;
 mod cores;
-mod last_ticks;
 mod supervise;
 
 use std::collections::BTreeMap;
@@ -20,15 +19,14 @@ use quayside_host::{Config, process};
 use anyhow::Context;
 use quayside_cluster::Address;
 use quayside_server::ask::Monitors;
+use quayside_server::last_ticks::{LOOK_EVERY, LastTicks, Lookout, confirms};
 pub use rustix::process::Signal;
 
 pub use self::child::{Child, Usage};
 pub use self::cores::Cores;
-use self::last_ticks::{LastTicks, Look, Lookout, confirms};
 pub use self::supervise::{Interrupt, Supervisor, outlive_the_terminal};
 
 const STOP_WITHIN: Duration = Duration::from_secs(3);
-const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Ticks stand still meanwhile.
 const HANG_UP_WITHIN: Duration = Duration::from_millis(200);
 
@@ -166,8 +164,8 @@ impl Launcher {
         lines[lines.len().saturating_sub(3)..].join("\n")
     }
 
-    /// The first half of a clean stop. It sends `signal` to the gates and directors, and waits until the store has all that they
-    /// have confirmed. Gives what an operator must know if it has not.
+    /// The first half of a clean stop. It sends `signal` to the gates and directors, gives the replicas and archives notice,
+    /// and waits until the store has all that was confirmed. Gives what an operator must know if it has not.
     pub fn store_the_last_ticks(&mut self, signal: Signal) -> Option<String> {
         if self.is_halted || !self.running.keys().any(|part| part.has_disk()) {
             return None;
@@ -176,19 +174,41 @@ impl Launcher {
             "The store may lack the last ticks. The log keeps those in {}, and they are stored once the cluster runs again.",
             self.home.disks().display()
         );
-        let Ok(mut lookout) = Monitors::new(&self.config).map(Lookout::new) else { return Some(warning) };
-        let mut fronts = Vec::from_iter(self.running.iter_mut().filter(|it| confirms(*it.0)).map(|it| it.1));
-        fronts.iter().for_each(|child| [signal, Signal::CONT].into_iter().for_each(|it| child.signal(it)));
+        let Ok(mut lookout) = Monitors::new(&self.config).map(Lookout::for_a_machine) else {
+            return Some(warning);
+        };
+        self.start_dead_archives();
+        let (mut fronts, mut others): (Vec<_>, Vec<_>) =
+            self.running.iter_mut().partition(|it| confirms(*it.0));
+        fronts
+            .iter()
+            .for_each(|(_, child)| [signal, Signal::CONT].into_iter().for_each(|it| child.signal(it)));
         let (began, mut last_ticks) = (Instant::now(), LastTicks::default());
         loop {
-            let has_own = fronts.iter_mut().any(|child| child.ended().is_none());
-            let look = lookout.look();
-            match last_ticks
-                .follow(began.elapsed(), Look { is_confirming: look.is_confirming || has_own, ..look })
-            {
+            // Each time, as one that is starting misses it.
+            others.iter().filter(|it| it.0.has_disk()).for_each(|(_, child)| child.signal(Signal::URG));
+            let has_own = fronts.iter_mut().any(|(_, child)| child.ended().is_none());
+            let mut look = lookout.look();
+            look.is_confirming |= has_own;
+            // One that is starting does not listen yet.
+            look.has_no_archive &= !others
+                .iter_mut()
+                .any(|(part, child)| matches!(part, Address::Archive(_)) && child.ended().is_none());
+            match last_ticks.follow(began.elapsed(), look) {
                 Some(has_all) => return (!has_all).then_some(warning),
                 None => sleep(LOOK_EVERY),
             }
+        }
+    }
+
+    /// Nothing else can write to the store. One that has been moved to another machine stays dead.
+    fn start_dead_archives(&mut self) {
+        self.reap();
+        let machine_of = |part: &Address| self.config.parts.get(part).map(|it| it.machine);
+        let is_here = |archive: &Address| self.running.keys().any(|it| machine_of(it) == machine_of(archive));
+        let own = self.config.layout.archives().filter(|it| self.used.contains_key(it) && is_here(it));
+        for archive in Vec::from_iter(own) {
+            _ = self.start(archive).inspect_err(|error| tracing::warn!("{error:#}"));
         }
     }
 

@@ -12,7 +12,7 @@ spec:
     metadata: { labels: { app: quayside, team: <team><labels> } }
     spec:
       automountServiceAccountToken: false
-      terminationGracePeriodSeconds: 10
+      terminationGracePeriodSeconds: 30
       securityContext: { runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, seccompProfile: { type: RuntimeDefault } }
       topologySpreadConstraints:
         - { topologyKey: topology.kubernetes.io/zone, maxSkew: 1, whenUnsatisfiable: ScheduleAnyway, labelSelector: { matchLabels: { app: quayside } } }

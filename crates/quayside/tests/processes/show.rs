@@ -43,6 +43,8 @@ pub struct Show {
 
 pub struct Player {
     pub accepted: Arc<AtomicU64>,
+    /// The latest tick of those.
+    latest: Arc<AtomicU64>,
     pub playing: JoinHandle<Visit>,
 }
 
@@ -56,14 +58,18 @@ pub struct Visit {
 
 impl Player {
     pub fn start(config: Config, player: PlayerId, over: Arc<AtomicBool>) -> Player {
-        let accepted = Arc::new(AtomicU64::new(0));
-        let count = accepted.clone();
+        let [accepted, latest] = [0; 2].map(|it| Arc::new(AtomicU64::new(it)));
+        let (count, tick) = (accepted.clone(), latest.clone());
         let playing = thread::spawn(move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-            runtime.block_on(play(&config, player, &count, &over))
+            runtime.block_on(play(&config, player, [&count, &tick], &over))
         });
-        Player { accepted, playing }
+        Player { accepted, latest, playing }
     }
+}
+
+pub fn last_accepted(players: &[Player]) -> Tick {
+    Tick(players.iter().map(|it| it.latest.load(Ordering::Relaxed)).max().unwrap())
 }
 
 /// A venue that is short of cores rightly lets a crowd in a few at a time. So the wait is for each player, and not for all.
@@ -148,6 +154,10 @@ impl Show {
         assert!(matches!(ended[..], [(who, status)] if who == part && status.success()), "{ended:?}");
     }
 
+    pub fn last_accepted(&self) -> Tick {
+        last_accepted(&self.players)
+    }
+
     /// One more player, who may use any gate that is now in the file.
     pub fn admit(&mut self) {
         let player = PlayerId(self.players.len() as u64);
@@ -222,7 +232,12 @@ pub fn assert_history_holds(config: &Config, told: &BTreeMap<BodyId, Vec<Tick>>)
     println!("{} inputs were accepted, and each is in the history once", told.values().flatten().count());
 }
 
-async fn play(config: &Config, player: PlayerId, count: &AtomicU64, over: &AtomicBool) -> Visit {
+async fn play(
+    config: &Config,
+    player: PlayerId,
+    [count, last_tick]: [&AtomicU64; 2],
+    over: &AtomicBool,
+) -> Visit {
     let ticket = Ticket::new(player, Area::Anywhere, Time::NEVER);
     let ticket = keys::ticket_issuer(config).unwrap().issue(&ticket);
     let gates = Vec::from_iter(config.gates().map(|(_, address)| address));
@@ -265,6 +280,7 @@ async fn play(config: &Config, player: PlayerId, count: &AtomicU64, over: &Atomi
         let is_refused = latest.is_empty();
         let own = [earlier, latest].concat();
         count.fetch_add(own.len() as u64, Ordering::Relaxed);
+        own.iter().for_each(|tick| _ = last_tick.fetch_max(tick.0, Ordering::Relaxed));
         tokio::time::sleep(Duration::from_millis(50)).await;
         let made_again = client.take_made_again();
         // Each turn has answers, so no silence was longer than this turn and the last, however busy the computer is.

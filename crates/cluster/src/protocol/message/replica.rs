@@ -228,6 +228,11 @@ pub struct Moved {
     pub json: Vec<u8>,
 }
 
+/// A replica's shell to every other replica's: it is being stopped, and some group then has no majority. Take no inputs, joins
+/// or calls for a moment, as they would not reach the store.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Closing {}
+
 /// A control replica's shell to every other replica's: the stamp on its disk has this many of the lineage's starts.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StartsOnDisk {

@@ -20,7 +20,7 @@ use tempfile::TempDir;
 
 use super::stalls::StallWatch;
 use crate::generations::succeed;
-use crate::show::{Player, assert_history_holds, await_let_in};
+use crate::show::{Player, assert_history_holds, await_let_in, last_accepted};
 use crate::{PROGRAM, Turn, processes_in, take_turn, wait_until};
 
 const CROWD: u64 = 40;
@@ -192,6 +192,10 @@ impl Deployment {
         shell.args(["-c", r#"cp "$0" "$1" && echo >> "$1""#, PROGRAM]).arg(&path);
         assert!(shell.status().unwrap().success());
         path
+    }
+
+    pub fn last_accepted(&self) -> quayside_world::Tick {
+        last_accepted(&self.players.borrow())
     }
 
     pub fn play_on(&self) {

@@ -58,7 +58,8 @@ pub struct Second {
     pub stream_age_ms: Samples,
     /// From the kernel's stamp on a packet to its reading. This and the next two are of everyone, abusers and spectators too.
     pub read_delay_ms: Samples,
-    /// How late a packet went onto the socket of a connection that another machine relays.
+    /// How late a packet went onto the socket of a connection that another machine relays, or came from there through
+    /// its player's link.
     #[serde(default)]
     pub relay_delay_ms: Samples,
     /// How long players were in, summed, and the bytes that they were sent, transport overhead included.

@@ -61,7 +61,7 @@ pub struct Report {
     /// From when the kernel received a packet to when the bots read it. It is part of every age above.
     pub bots_read_delay_ms: Spread,
     pub bots_behind_script_ms: Spread,
-    /// On a fleet: how late packets for a gate on another machine were sent there. It counts against the venue.
+    /// On a fleet: how late relays passed packets on, to a gate on another machine or from it. It counts against the venue.
     pub bots_relay_delay_ms: Spread,
     pub rollback: Rollback,
     pub islands: Islands,

@@ -76,6 +76,9 @@ impl BotGroup<'_> {
                         let (player, group_state) =
                             (&mut self.players[index as usize], &mut self.group_state);
                         self.board.take_news(index, (tidings, packet), |it, packet| {
+                            if let Finding::Packet { .. } = it.what {
+                                group_state.watch.relay_delay(now.since(it.read_at + player.delay_down()));
+                            }
                             player.take_news(it.on, it.read_at, it.what, packet, group_state);
                         });
                     }

@@ -293,6 +293,11 @@ impl Player {
         self.attendance.player.0 as u32
     }
 
+    /// Without jitter.
+    pub fn delay_down(&self) -> Duration {
+        self.link.down.delay()
+    }
+
     pub fn is_stalled(&self) -> bool {
         self.held.is_some()
     }

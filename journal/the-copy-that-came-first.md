@@ -32,7 +32,10 @@ Each cell has one run of 900 players and two of 1,600, on a busy computer. All a
 | **An input shows, p99, ms** | 52, 58, 72 | **102, 68, 162** |
 | Bots' cores | 1.49, 2.28, 2.91 | 1.51, 2.23, 2.74 |
 
-The crowd now agrees with the witnesses, who never saw a late tick. **That makes the venue no quicker.** By their nature the first two rows are the gain of 1, and the refusals that of 3, but no change was run by itself, and 4 needs a sudden lag to show.
+The crowd now agrees with the witnesses, who had every tick within 440 ms. **That makes the venue no quicker.** By their nature the first two rows are the gain of 1, and the refusals that of 3, but no change was run by itself.
+
+With no stops, and a sudden lag that brought 1,200 players to their windows' edge, 74 of 135,000 timely inputs from 250 to 300 ms away were refused before, and 22 after. That is the gain of 4, in one run each.
+The first of those runs also had a hold-up of 0.9 s, which was over before the lag began.
 
 **One guard has become harder.** Inputs that are on the way when a machine stalls now arrive, through the partner, and their wait to be shown is counted. They used to set out only after the stall.
 In the third run the witnesses' answers were slow too, at 82 ms, so that one was probably the computer's doing.

@@ -1,9 +1,13 @@
 //! Copies the log to the object store, a segment at a time.
 //!
-//! Any archive can write any segment, so nobody is elected. An archive starts to write when the cluster state's
-//! `archived` stops advancing, and stops when another archive gets ahead of it. The log keeps whatever is not
-//! archived, so while the store is away the log grows, and the archive does not.
+//! Any archive can write any segment, so nobody is elected. An archive starts to write when history stops advancing,
+//! and stops when another archive gets ahead of it. The log keeps whatever is not archived, so while the store is away
+//! the log grows, and the archive does not.
+//!
+//! The log wants two archives' word that ticks are stored. So a second one *follows* the writer: it reads the same ticks
+//! from the log, and stores them once the writer claims to have. It then finds the files there, and uploads nothing.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +15,9 @@ use quayside_cluster::control_client::ControlClient;
 use quayside_cluster::protocol::address::{ArchiveId, Group, ShardId};
 use quayside_cluster::protocol::control::{ClusterState, Proposal};
 use quayside_cluster::protocol::history::{Head, SEGMENT_TICKS};
-use quayside_cluster::protocol::message::{Inputs, PullInputs, Whose};
+use quayside_cluster::protocol::message::{
+    AskToConfirm, Confirmation, Fingerprint, Inputs, PullInputs, Whose,
+};
 use quayside_cluster::protocol::packed::Packed;
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_cluster::source::Source;
@@ -30,6 +36,8 @@ const PULL_TICKS: u64 = 3;
 const PULL_PATIENCE: Duration = Duration::from_millis(250);
 /// Each archive stays this far behind the one before it, so that if two are writing, one is soon overtaken and stops.
 const RANK_GAP: Duration = Duration::from_millis(500);
+/// A standby begins to follow once a claim has waited this long for each archive that ranks before it.
+const FOLLOW_AFTER: Duration = Duration::from_secs(2);
 /// An upload takes all the segments that are due, up to this many, so that a slow store is caught up with.
 pub const MOST_SEGMENTS: u64 = 16;
 pub(crate) const TRACK_EVERY: Duration = Duration::from_millis(20);
@@ -42,8 +50,13 @@ pub(crate) const PROPOSE_EVERY: Duration = Duration::from_millis(200);
 pub(super) struct HistoryWriter {
     layout: Layout,
     id: ArchiveId,
-    /// What the cluster state says, and when this archive starts to write if it still does.
-    archived: Option<(Tick, Time)>,
+    /// What the cluster state and the other archives say is stored, and when this archive starts to write if they still do.
+    progress: Option<([Tick; 2], Time)>,
+    claim: Claim,
+    /// It stores only what another archive has claimed.
+    follows: bool,
+    /// How its uploads beyond the cluster state's `archived` have ended.
+    heads: BTreeMap<Tick, Head>,
     /// Every tick up to here is in the store. It can be ahead of the cluster state.
     shipped: (Tick, Head),
     /// The segments that this archive has stored beyond the cluster state's `archived`.
@@ -66,6 +79,16 @@ pub(super) struct HistoryWriter {
     next_wake: Time,
 }
 
+/// The furthest that another archive has told the log that history is stored.
+#[derive(Debug)]
+struct Claim {
+    tick: Tick,
+    /// Since when some claim has been beyond what this archive knows to be stored.
+    since: Time,
+    /// How many archives should follow sooner than this one.
+    rank: u32,
+}
+
 #[derive(Debug)]
 enum WriterState {
     Standby,
@@ -83,7 +106,10 @@ impl HistoryWriter {
         HistoryWriter {
             layout,
             id,
-            archived: None,
+            progress: None,
+            claim: Claim { tick: Tick::OPENING, since: Time::default(), rank: layout.archives.into() },
+            follows: false,
+            heads: BTreeMap::new(),
             shipped: Default::default(),
             unlogged: Vec::new(),
             kept: Tick::OPENING,
@@ -111,6 +137,17 @@ impl HistoryWriter {
         }
     }
 
+    /// Tells how history ends at a tick, if this archive has stored up to there. Otherwise it may set about that.
+    pub fn confirm(&mut self, now: Time, AskToConfirm { proposer, subject }: AskToConfirm) -> Confirmation {
+        if subject.tick > self.claim.tick {
+            let since = if self.claim.tick > self.shipped.0 { self.claim.since } else { now };
+            let before_it = self.layout.archives().take(self.id.index()).filter(|&it| it != proposer);
+            let rank = if self.stands_aside { self.layout.archives.into() } else { before_it.count() as u32 };
+            self.claim = Claim { tick: subject.tick, since, rank };
+        }
+        Confirmation { subject, fingerprint: self.heads.get(&subject.tick).map(Fingerprint::of_head) }
+    }
+
     pub fn tracked(&mut self, now: Time, shipping: Shipping, out: &mut Outbox<Job>) {
         let WriterState::Shipping { upload, next, .. } = &mut self.state else {
             panic!("no upload was on its way")
@@ -127,11 +164,18 @@ impl HistoryWriter {
                 let last = upload.last();
                 let is_overtaken = last <= self.shipped.0;
                 self.reach(last, head, (hole, fork), out);
+                self.heads.insert(last, head);
                 self.propose_at = now;
-                self.state = match is_overtaken || self.stands_aside {
-                    true => WriterState::Standby,
+                self.follows |= is_overtaken || last <= self.claim.tick;
+                self.state = if self.stands_aside || (is_overtaken && self.claim.rank > 0) {
+                    WriterState::Standby
+                } else if self.follows {
+                    self.gather(1)
+                } else {
                     // All who go on aim for the same tick, or each would pass the others in turn.
-                    false => self.gather(MOST_SEGMENTS - last.0 / SEGMENT_TICKS % MOST_SEGMENTS),
+                    self.gather(
+                        self.segments_due().min(MOST_SEGMENTS - last.0 / SEGMENT_TICKS % MOST_SEGMENTS),
+                    )
                 };
             }
         }
@@ -150,13 +194,19 @@ impl HistoryWriter {
         self.stands_aside = copies.is_some_and(Copies::stands_aside);
         self.reach(cluster_state.archived, cluster_state.head, (None, None), out);
         self.update_state(now, cluster_state.archived);
+        let claimed = self.claimed(cluster_state.archived);
         if let WriterState::Gathering(gathering) = &mut self.state {
             gathering.copy_tick_events(control);
             let behind = FINAL_WITHIN + RANK_GAP * self.id.0.into();
             self.next_wake = gathering.pull(now, &self.sources, cluster_state.schedule, behind, out);
             // After a restart one upload must cover all that the log has not heard of, as a prune may cut there.
             let is_in_reach = gathering.last() <= cluster_state.archived + MOST_SEGMENTS * SEGMENT_TICKS;
-            if is_in_reach && let Some(tick_logs) = gathering.take_if_complete() {
+            let is_its_turn = !self.follows
+                || (gathering.last() <= claimed && now >= self.claim.since + RANK_GAP * self.claim.rank);
+            if is_in_reach
+                && is_its_turn
+                && let Some(tick_logs) = gathering.take_if_complete()
+            {
                 let (after, history_checkpoint) = (gathering.after, self.history_checkpoint.take());
                 let (lineage, receipt) = (cluster_state.lineage, control.receipt());
                 let upload = Arc::new(Upload { lineage, after, tick_logs, history_checkpoint, receipt });
@@ -189,6 +239,7 @@ impl HistoryWriter {
         };
         control.keep_from(Some(ungathered.map_or(unwatched, |it| it.min(unwatched))));
         self.unlogged.retain(|&segment| segment > cluster_state.archived);
+        self.heads.retain(|&tick, _| tick > cluster_state.archived);
         let is_safe = copies.is_none_or(|it| self.unlogged.iter().all(|&segment| it.most_have(segment)));
         if self.shipped.0 > cluster_state.archived && is_safe {
             if now >= self.propose_at {
@@ -242,25 +293,43 @@ impl HistoryWriter {
     }
 
     fn update_state(&mut self, now: Time, archived: Tick) {
-        let first_look = self.archived.is_none();
+        let first_look = self.progress.is_none();
         // A writer that keeps pace with the show is left alone, as a second would share its link.
         let under_way = if first_look { 1 } else { self.segments_due() };
         let rank = if self.stands_aside { self.layout.archives } else { self.id.0 };
         let patience = TICK * (SEGMENT_TICKS * (under_way + 1 + u64::from(rank))) as u32;
+        let claimed = self.claimed(archived);
+        let progress = [archived, claimed];
         let stalled_at =
-            self.archived.filter(|&(known, _)| known == archived).map_or(now + patience, |(_, at)| at);
-        self.archived = Some((archived, stalled_at));
+            self.progress.filter(|&(known, _)| known == progress).map_or(now + patience, |(_, at)| at);
+        self.progress = Some((progress, stalled_at));
+        let claimed_segments = claimed.since(self.shipped.0) / SEGMENT_TICKS;
         match &self.state {
+            WriterState::Standby
+                if claimed_segments > 0 && now >= self.claim.since + FOLLOW_AFTER * self.claim.rank =>
+            {
+                (self.follows, self.state) = (true, self.gather(claimed_segments))
+            }
             WriterState::Standby if now >= stalled_at || (first_look && self.id.0 == 0) => {
-                self.state = self.gather(MOST_SEGMENTS)
+                (self.follows, self.state) = (false, self.gather(self.segments_due()))
             }
             WriterState::Standby => self.next_wake = stalled_at,
             WriterState::Gathering(gathering) if gathering.first <= archived => {
                 self.state = WriterState::Standby
             }
+            // Two words agree only if they are about the same tick.
+            WriterState::Gathering(gathering) if claimed_segments > 0 => {
+                let must_begin_again = gathering.last() > claimed
+                    || (gathering.last() < claimed && gathering.inputs.len() as u64 == SEGMENT_TICKS);
+                self.follows = true;
+                if must_begin_again {
+                    self.state = self.gather(claimed_segments);
+                }
+            }
+            WriterState::Gathering(_) if now >= stalled_at => self.follows = false,
             // An upload that is with the store has to be waited for. One that has failed can be dropped.
             WriterState::Shipping { upload, next: Some((_, Job::Ship(_))), .. }
-                if upload.tick_logs[0].tick_events.tick <= archived =>
+                if upload.tick_logs[0].tick_events.tick <= archived || upload.last() < claimed =>
             {
                 self.state = WriterState::Standby;
             }
@@ -268,13 +337,17 @@ impl HistoryWriter {
         }
     }
 
+    /// The end of the last segment that is claimed, and that one upload can reach.
+    fn claimed(&self, archived: Tick) -> Tick {
+        archived + (self.claim.tick.since(archived) / SEGMENT_TICKS).min(MOST_SEGMENTS) * SEGMENT_TICKS
+    }
+
     fn segments_due(&self) -> u64 {
         (self.kept.since(self.shipped.0) / SEGMENT_TICKS).clamp(1, MOST_SEGMENTS)
     }
 
-    fn gather(&self, most_segments: u64) -> WriterState {
+    fn gather(&self, segments: u64) -> WriterState {
         let (first, after) = (self.shipped.0.next(), self.shipped.1);
-        let segments = self.segments_due().min(most_segments);
         let ticks = PendingUpload::of(first, segments * SEGMENT_TICKS, self.layout.shards.into());
         WriterState::Gathering(PendingUpload { after, ..ticks })
     }

@@ -13,6 +13,7 @@ use quayside_cluster::protocol::message::{
     CheckpointPart, CheckpointSynced, ControlUpdate, FetchCheckpointPart, Inputs, Register, SyncCheckpoint,
     Whose,
 };
+use quayside_log::Confirmations;
 use quayside_wire::Schedule;
 use quayside_world::{Body, BodyId, InputNumber, Intent, MemberHash, Place, StateSum, Venue};
 
@@ -74,6 +75,14 @@ struct Rig {
     /// The ticks in which a steward is dismissed.
     dismissals: Vec<u64>,
     held: Vec<(Address, usize, Message)>,
+    /// The control group's own rule for whose word it takes.
+    confirmations: Confirmations,
+    /// How many segments have crossed the link to the store.
+    uploaded: usize,
+}
+
+fn archive(at: usize) -> Address {
+    Address::Archive(ArchiveId(at as u8))
 }
 
 fn input(tick: Tick, shard: u8) -> Input {
@@ -163,6 +172,8 @@ impl Rig {
             shard_pause: 1,
             dismissals: Vec::new(),
             held: Vec::new(),
+            confirmations: Confirmations::default(),
+            uploaded: 0,
         };
         (0..3).for_each(|at| rig.start(at));
         rig
@@ -285,7 +296,12 @@ impl Rig {
                 Done::Discarded
             }
             Job::Ship(upload) => {
-                machine.unsent = upload.tick_logs.len() as f64 * 1000.0 / 30.0;
+                // As a real one does, it sends a shared store only what that lacks.
+                let is_lacking =
+                    |it: &&TickLog| machine.copy.is_some() || !self.store.contains_key(&it.tick_events.tick);
+                let ticks = upload.tick_logs.iter().filter(is_lacking).count();
+                self.uploaded += ticks / SEGMENT_TICKS as usize;
+                machine.unsent = ticks as f64 * 1000.0 / 30.0;
                 machine.upload = Some(upload);
                 Done::Shipping(Shipping::UnderWay)
             }
@@ -362,20 +378,13 @@ impl Rig {
                 return self.mail.push_back((Address::Archive(ArchiveId(at as u8)), peer.index(), message));
             }
             (Address::Log(..), _) if self.sent.is_multiple_of(11) => return,
-            (_, Message::Proposal(Proposal::Archived(tick, _))) => {
-                assert!(
-                    Tick(1).through(tick).all(|tick| self.store.contains_key(&tick)),
-                    "history has a hole"
-                );
-                if self.machines[at].copy.is_some() {
-                    let new = self.cluster_state.archived.next().through(tick);
-                    assert!(
-                        segments(new).all(|it| self.holders(it) >= 2),
-                        "the log drops what only one disk has"
-                    );
-                }
-                self.cluster_state.archived = self.cluster_state.archived.max(tick);
-                return self.cluster_state.version += 1;
+            (_, Message::Proposal(proposal @ Proposal::Archived(tick, _))) => {
+                self.assert_is_safe_through(tick);
+                return self.propose(at, proposal);
+            }
+            (_, Message::Confirmation(it)) => {
+                let confirmed = self.confirmations.hear_confirmation(archive(at), it, LAYOUT);
+                return confirmed.into_iter().for_each(|(_, proposal)| self.log(proposal));
             }
             (Address::Log(_, ReplicaId(0)), Message::AskRegister(_)) => return,
             (_, Message::AskRegister(ask)) => Register { tick: ask.tick, bytes: "who".into() }.into(),
@@ -418,6 +427,38 @@ impl Rig {
             Address::Log(Group::Shard(_), _) => self.held.extend(twice),
             _ => self.mail.extend(twice),
         }
+    }
+
+    fn propose(&mut self, at: usize, proposal: Proposal) {
+        let (mut out, cluster) = (Outbox::<()>::default(), (LAYOUT, &self.cluster_state));
+        let taken = self.confirmations.hear_proposal(self.now, (archive(at), proposal), cluster, &mut out);
+        taken.into_iter().for_each(|proposal| self.log(proposal));
+        for (to, message) in out.messages {
+            let Address::Archive(to) = to else { panic!("only archives confirm history") };
+            self.mail.push_back((Address::Log(Group::Control, ReplicaId(0)), to.index(), message));
+        }
+    }
+
+    fn log(&mut self, proposal: Proposal) {
+        let Proposal::Archived(tick, _) = proposal else { panic!("only history is confirmed here") };
+        self.assert_is_safe_through(tick);
+        self.cluster_state.archived = self.cluster_state.archived.max(tick);
+        self.cluster_state.version += 1;
+    }
+
+    fn assert_is_safe_through(&self, tick: Tick) {
+        assert!(Tick(1).through(tick).all(|tick| self.store.contains_key(&tick)), "history has a hole");
+        if self.machines.iter().any(|it| it.copy.is_some()) {
+            let new = self.cluster_state.archived.next().through(tick);
+            assert!(segments(new).all(|it| self.holders(it) >= 2), "the log drops what only one disk has");
+        }
+    }
+
+    /// How many archives read the log in the next few seconds.
+    fn readers(&mut self) -> usize {
+        let before = self.machines.each_ref().map(|machine| machine.pulls);
+        self.run(4_000);
+        self.machines.iter().zip(before).filter(|(machine, before)| machine.pulls > *before).count()
     }
 
     fn assert_history_is_whole_and_fresh(&self) {
@@ -512,15 +553,54 @@ fn history_keeps_up_with_a_store_that_takes_ten_seconds_over_each_upload() {
 }
 
 #[test]
-fn one_archive_writes_the_history_and_another_takes_over_when_it_dies() {
-    let mut rig = Rig::new();
-    rig.run(20_000);
-    rig.assert_history_is_whole_and_fresh();
-    assert_eq!(rig.machines[1].pulls + rig.machines[2].pulls, 0);
+fn one_archive_writes_the_history_a_second_checks_it_and_the_third_takes_over_when_either_dies() {
+    for dies in [0, 1] {
+        let mut rig = Rig::new();
+        rig.run(20_000);
+        rig.assert_history_is_whole_and_fresh();
+        assert_eq!((rig.machines[2].pulls, rig.uploaded), (0, rig.store.len() / SEGMENT_TICKS as usize));
 
-    rig.machines[0].archive = None;
-    rig.run(20_000);
-    rig.assert_history_is_whole_and_fresh();
+        rig.machines[dies].archive = None;
+        rig.run(20_000);
+        rig.assert_history_is_whole_and_fresh();
+
+        rig.start(dies);
+        rig.run(20_000);
+        assert_eq!(rig.readers(), 2);
+        rig.assert_history_is_whole_and_fresh();
+    }
+}
+
+#[test]
+fn the_last_archive_that_is_left_goes_on_filling_a_shared_store() {
+    for left in 0..3 {
+        let mut rig = Rig::new();
+        rig.run(10_000);
+        (0..3).filter(|&at| at != left).for_each(|at| rig.machines[at].archive = None);
+        rig.run(60_000);
+        rig.assert_history_is_whole_and_fresh();
+    }
+}
+
+/// The rig fails as soon as the log takes a tick to be stored that is not.
+#[test]
+fn history_stays_whole_and_goes_on_though_one_archive_claims_ticks_that_it_has_not_stored() {
+    for (thief, has_copies, stride) in (0..18).map(|n| (n % 3, n / 3 % 2 == 0, [1, 60, 180][n / 6])) {
+        let mut rig = if has_copies { Rig::with_a_copy_on_each_machine() } else { Rig::new() };
+        rig.run(5_000);
+        rig.machines[thief].archive = None;
+        for _ in 0..600 {
+            rig.run(100);
+            let tick = Tick(rig.cluster_state.schedule.tick_at(rig.now).0 / stride * stride);
+            let forged = Head::at(tick, Default::default());
+            rig.propose(thief, Proposal::Archived(tick, forged));
+        }
+        let behind = rig.cluster_state.schedule.tick_at(rig.now).since(rig.cluster_state.archived);
+        assert!(
+            behind <= 4 * SEGMENT_TICKS,
+            "{behind} ticks behind, with archive {thief} claiming by {stride}"
+        );
+    }
 }
 
 #[test]
@@ -544,10 +624,9 @@ fn a_store_that_is_away_delays_no_checkpoint_and_loses_no_history() {
         rig.shipping = arrived();
         rig.run(60_000);
         rig.assert_history_is_whole_and_fresh();
-        let before = rig.machines.each_ref().map(|machine| machine.pulls);
-        rig.run(4_000);
-        let on_duty = rig.machines.iter().zip(before).filter(|(machine, before)| machine.pulls > *before);
-        assert_eq!(on_duty.count(), 1);
+        let (uploaded, stored) = (rig.uploaded, rig.store.len());
+        assert_eq!(rig.readers(), 2);
+        assert_eq!(rig.uploaded - uploaded, (rig.store.len() - stored) / SEGMENT_TICKS as usize);
     }
 }
 
@@ -840,8 +919,9 @@ fn an_outbox_outlives_the_loss_of_each_archives_folder_in_turn_while_the_store_i
 #[test]
 fn no_outbox_is_taken_once_history_has_passed_its_opening() {
     let mut rig = Rig::after_an_opening();
-    rig.start(0);
+    (0..2).for_each(|at| rig.start(at));
     rig.run(5_000);
+    assert!(rig.cluster_state.archived > OPENS);
     let (from, file) = (Address::Archive(ArchiveId(1)), outbox().files[0]);
     rig.mail.push_back((from, 0, outbox().into()));
     rig.mail.push_back((from, 0, OutboxFile { file, bytes: Bytes::new() }.into()));
@@ -878,12 +958,13 @@ fn the_only_copy_of_a_restored_history_is_covered_by_no_other_until_they_have_fe
 fn an_archive_that_hears_no_other_covers_none_once_history_has_gone_on() {
     let mut rig = Rig::with_a_copy_on_each_machine();
     rig.run(10_000);
-    assert_eq!(rig.machines[1].says_it_covers, [0, 2]);
-    rig.machines[1].is_deaf = true;
+    // The other two fill their copies from the log.
+    assert_eq!(rig.machines[2].says_it_covers, [0, 1]);
+    rig.machines[2].is_deaf = true;
     rig.run(20_000);
     rig.cluster_state.head = Head::at(rig.cluster_state.archived, Default::default());
     rig.run(3_000);
-    assert_eq!((rig.machines[1].says_it_lacks, rig.machines[1].says_it_covers.len()), (0, 0));
+    assert_eq!((rig.machines[2].says_it_lacks, rig.machines[2].says_it_covers.len()), (0, 0));
 }
 
 #[test]

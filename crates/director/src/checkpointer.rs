@@ -9,7 +9,7 @@ use quayside_cluster::control_client::ControlClient;
 use quayside_cluster::protocol::address::ArchiveId;
 use quayside_cluster::protocol::control::Proposal;
 use quayside_cluster::protocol::finality::{CHECKPOINT_EVERY, Checkpoint, LotHashes};
-use quayside_cluster::protocol::message::SyncCheckpoint;
+use quayside_cluster::protocol::message::{Confirmation, Fingerprint, Subject, SyncCheckpoint};
 use quayside_cluster::{Address, Layout, Outbox};
 use quayside_wire::Time;
 use quayside_world::Tick;
@@ -33,9 +33,14 @@ const MOST_IN_VAIN: usize = 6;
 const TRY_ALL_EVERY: Duration = Duration::from_secs(60);
 /// Checkpoints are logged without waiting for the archives once the kept one is this old.
 const UNSYNCED_AFTER_TICKS: u64 = 3 * CHECKPOINT_EVERY;
+/// It can confirm any checkpoint that another director may still hold.
+const MOST_FINGERPRINTS: usize =
+    ((HELD_FOR_TICKS << MOST_DOUBLINGS) / CHECKPOINT_EVERY) as usize + MOST_PENDING;
 
 #[derive(Default)]
 pub struct Checkpointer {
+    /// Of the checkpoints that it has worked out since the kept one.
+    fingerprints: BTreeMap<Tick, Fingerprint>,
     pending: VecDeque<(Arc<Checkpoint>, LotHashes, BTreeSet<ArchiveId>)>,
     again: Time,
     /// How often the limit has doubled since the archives last kept up.
@@ -49,6 +54,10 @@ pub struct Checkpointer {
 impl Checkpointer {
     pub fn add(&mut self, checkpoint: Arc<Checkpoint>, hashes: LotHashes) {
         let checkpoint = Arc::new(checkpoint.on(&Default::default()));
+        self.fingerprints.insert(checkpoint.tick, Fingerprint::of_checkpoint(&checkpoint, &hashes));
+        if self.fingerprints.len() > MOST_FINGERPRINTS {
+            self.fingerprints.pop_first();
+        }
         if self.pending.len() == MOST_PENDING {
             let is_stale =
                 self.pending[0].0.tick.0.abs_diff(checkpoint.tick.0) > HELD_FOR_TICKS << self.doublings;
@@ -59,7 +68,20 @@ impl Checkpointer {
         self.again = Time::default();
     }
 
+    /// What this director has worked out for a checkpoint that another proposes.
+    pub fn confirm(&self, subject: Subject, tally: Option<&Tally>) -> Confirmation {
+        let fingerprint = self.fingerprints.get(&subject.tick).zip(tally).map(|(checkpoint, tally)| {
+            let announced = tally.announced_from(subject.tick.next() - subject.digests);
+            let digests = announced.take_while(|said| said.tick <= subject.tick).map(|said| said.digest);
+            checkpoint.with_digests(&Vec::from_iter(digests))
+        });
+        Confirmation { subject, fingerprint }
+    }
+
     pub fn forget_through(&mut self, kept: Tick) {
+        while let Some(oldest) = self.fingerprints.first_entry().filter(|it| *it.key() <= kept) {
+            oldest.remove();
+        }
         self.pending.retain(|(checkpoint, ..)| checkpoint.tick > kept);
         self.unkept.values_mut().for_each(|ticks| ticks.retain(|&tick| tick > kept));
         if self.pending.is_empty() {

@@ -22,8 +22,8 @@ use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
+pub use control::{Confirmations, LeftOut, MOST_JOINS_IN_A_TICK, Memos, QueueLimits, Residents, Secret};
 use control::{Control, Shadow, TicketChecks};
-pub use control::{LeftOut, MOST_JOINS_IN_A_TICK, Memos, QueueLimits, Residents, Secret};
 pub use disk::{DisklessWorker, Done, Job};
 pub use genesis::{Genesis, Legacy, Remains};
 use held_replies::HeldReplies;

@@ -12,6 +12,7 @@ use quayside_wire::{Numbering, PlayerId, Time};
 use quayside_world::{BodyId, MemberHash, RULES_VERSION, TICKS_PER_SECOND};
 
 use super::call_queue::CallQueue;
+use super::confirmations::Confirmations;
 use super::pace::Due;
 use super::rewards::Circumstances;
 use super::session_manager::SessionManager;
@@ -27,6 +28,7 @@ const MOST_FROM_GATES: usize = 16;
 pub struct LeaderState {
     pub session_manager: SessionManager,
     pub calls: CallQueue,
+    pub confirmations: Confirmations,
     ushers: Ushers,
     proposals: Vec<(Address, Proposal)>,
     queue_reported: Option<Event>,

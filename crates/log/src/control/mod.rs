@@ -6,6 +6,7 @@ mod bans;
 mod body_ids;
 mod call_queue;
 mod calls;
+mod confirmations;
 mod directory;
 #[cfg(test)]
 mod door;
@@ -48,6 +49,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use archive_marks::ArchiveMarks;
+pub use confirmations::Confirmations;
 use leader_state::LeaderState;
 pub use memos::Memos;
 use obstacles::DoorWatch;
@@ -559,7 +561,25 @@ impl Machine for Control {
                     leader_state.session_manager.resuming.hear(replica, told);
                 }
             }
-            (Message::Proposal(proposal), Some(leader_state)) => leader_state.receive(from, proposal),
+            (Message::Proposal(proposal), Some(leader_state)) => {
+                let Some(cluster_state) = &self.state.cluster_state else { return };
+                // Archives would set about storing ticks that are not there yet.
+                if matches!(proposal, Proposal::Archived(tick, _) if tick > self.state.sealed) {
+                    return;
+                }
+                let cluster = (self.settings.layout, &**cluster_state);
+                if let Some(proposal) =
+                    leader_state.confirmations.hear_proposal(now, (from, proposal), cluster, out)
+                {
+                    leader_state.receive(from, proposal);
+                }
+            }
+            (Message::Confirmation(it), Some(leader_state)) => {
+                let confirmed = leader_state.confirmations.hear_confirmation(from, it, self.settings.layout);
+                confirmed
+                    .into_iter()
+                    .for_each(|(proposer, proposal)| leader_state.receive(proposer, proposal));
+            }
             (Message::CallAttempt(attempt), Some(leader_state)) => {
                 let now = LeaderTime { term: log.term_led().unwrap_or_default(), time: now };
                 leader_state.calls.take(now, from, attempt, &self.state, out)

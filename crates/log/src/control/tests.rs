@@ -96,6 +96,10 @@ impl Search {
         let (from, message) = self.said[self.said.len() - self.rng.usize(1..=back)].clone();
         let control = &mut self.replicas[self.leader].0;
         self.now = self.now + std::time::Duration::from_millis(1);
+        if let Message::Proposal(Proposal::Kept { .. } | Proposal::Archived(..)) = message {
+            let second = self.settings.layout.directors().find(|&it| it != from).unwrap();
+            control.handle(self.now, second, message.clone(), &self.consensus, &mut Outbox::default());
+        }
         control.handle(self.now, from, message, &self.consensus, &mut Outbox::default());
         control
             .leader_state

@@ -6,8 +6,9 @@ use quayside_cluster::Address;
 use quayside_cluster::protocol::address::{ArchiveId, DirectorId, GateId, Group};
 use quayside_cluster::protocol::calls::PullSanctions;
 use quayside_cluster::protocol::control::Proposal;
-use quayside_cluster::protocol::finality::Checkpoint;
-use quayside_cluster::protocol::message::{Hail, SessionRequest, Submit};
+use quayside_cluster::protocol::finality::{Checkpoint, LotHashes};
+use quayside_cluster::protocol::history::Head;
+use quayside_cluster::protocol::message::{Confirmation, Fingerprint, Hail, SessionRequest, Subject, Submit};
 use quayside_wire::Time;
 use quayside_world::{Digest, InputNumber, Venue};
 
@@ -56,41 +57,110 @@ fn a_gate_that_claims_to_hear_no_leader_moves_the_lead_only_a_few_times_a_minute
     assert!((1..=6).contains(&moves), "the lead moved {moves} times");
 }
 
-/// An open bug: see `journal/what-a-stolen-key-can-still-do.md`. The log drops the ticks that it takes to be stored.
-#[test]
-#[should_panic(expected = "one archive's word was taken")]
-fn the_log_takes_no_tick_to_be_stored_on_the_word_of_one_archive_of_three() {
+/// Three directors and three archives, none of which has proposed anything.
+fn with_three_of_each() -> Rig {
     let mut rig = Rig::new(1, 1, 3, 9);
-    (rig.layout.archives, rig.witness.archiving) = (3, false);
+    (rig.layout.archives, rig.layout.directors, rig.witness.keeping) = (3, 3, false);
     rig.run_for(Duration::from_secs(3));
     for replica in rig.layout.replicas_of(Group::Control) {
         rig.kill(replica);
         rig.start(replica);
         rig.run_for(Duration::from_secs(1));
     }
-    let (before, sealed) = (rig.witness.cluster_state().archived, rig.last_seal(Group::Control));
-    assert!(sealed > before + 60);
-    rig.witness.propose(Address::Archive(ArchiveId(2)), Proposal::Archived(sealed, Default::default()));
-    rig.run_for(Duration::from_secs(1));
-    assert_eq!(rig.witness.cluster_state().archived, before, "one archive's word was taken");
+    rig
 }
 
-/// An open bug, on the same page.
-#[test]
-#[should_panic(expected = "one director's word was taken")]
-fn the_log_keeps_no_checkpoint_that_one_director_has_made_up() {
-    let mut rig = running();
-    let (tick, digest) = (rig.last_seal(Group::Control), Digest(u64::MAX));
-    let checkpoint = Checkpoint { tick, digest, ..Checkpoint::opening(Venue::plaza()) }.into();
-    let lie = Proposal::Kept { checkpoint, digests: Vec::new(), hashes: Default::default() };
-    rig.witness.propose(Address::Director(DirectorId(0)), lie);
-    for _ in 0..100 {
-        rig.run_for(Duration::from_millis(10));
-        assert_ne!(rig.witness.cluster_state().kept.digest, digest, "one director's word was taken");
+/// Repeats a proposal ten times a second. Each of `answers` is given as often, by a part of the proposer's kind.
+fn insist(
+    rig: &mut Rig,
+    from: Address,
+    proposal: &Proposal,
+    answers: &[(Address, Confirmation)],
+    seconds: u32,
+) {
+    for _ in 0..10 * seconds {
+        rig.witness.propose(from, proposal.clone());
+        answers.iter().for_each(|&(part, it)| rig.witness.tell_all(part, Group::Control, it.into()));
+        rig.run_for(Duration::from_millis(100));
     }
 }
 
-/// An open bug, on the same page.
+/// The log drops the ticks that it takes to be stored.
+#[test]
+fn the_log_takes_no_tick_to_be_stored_on_the_word_of_one_archive_of_three() {
+    let mut rig = with_three_of_each();
+    let [honest, thief] = [0, 2].map(|id| Address::Archive(ArchiveId(id)));
+    let (before, tick) = (rig.witness.cluster_state().archived, rig.last_seal(Group::Control));
+    assert!(tick > before + 60);
+    let (head, other) = (Head::default(), Head::at(tick, Default::default()));
+    let says = |head: Option<&Head>| Confirmation {
+        subject: Subject { tick, digests: 0 },
+        fingerprint: head.map(Fingerprint::of_head),
+    };
+    let claim = Proposal::Archived(tick, head);
+    for (answers, seconds) in [
+        (vec![], 4),
+        (vec![(honest, says(None)), (thief, says(Some(&head)))], 12),
+        (vec![(honest, says(Some(&other))), (Address::Director(DirectorId(0)), says(Some(&head)))], 12),
+    ] {
+        insist(&mut rig, thief, &claim, &answers, seconds);
+        assert_eq!(rig.witness.cluster_state().archived, before, "one archive's word was taken");
+    }
+    insist(&mut rig, thief, &claim, &[(honest, says(Some(&head)))], 1);
+    assert_eq!(rig.witness.cluster_state().archived, tick);
+}
+
+/// As a director would propose it, were its digest this.
+fn checkpoint_of(rig: &Rig, is_synced: bool, digest: Digest) -> (Proposal, Confirmation) {
+    let (tick, hashes) = (rig.last_seal(Group::Control), LotHashes::default());
+    let checkpoint = Checkpoint { tick, digest, ..Checkpoint::opening(Venue::plaza()) };
+    let digests = vec![digest; tick.0 as usize];
+    let confirmation = Confirmation {
+        subject: Subject { tick, digests: tick.0 },
+        fingerprint: Some(Fingerprint::of_checkpoint(&checkpoint, &hashes).with_digests(&digests)),
+    };
+    let checkpoint = checkpoint.into();
+    match is_synced {
+        true => (Proposal::Kept { checkpoint, digests, hashes }, confirmation),
+        false => (Proposal::Unsynced { checkpoint, digests, hashes }, confirmation),
+    }
+}
+
+#[test]
+fn the_log_keeps_no_checkpoint_that_one_director_has_made_up() {
+    let [thief, honest, third] = [0, 1, 2].map(|id| Address::Director(DirectorId(id)));
+    for is_synced in [true, false] {
+        let mut rig = with_three_of_each();
+        let (lie, own_word) = checkpoint_of(&rig, is_synced, Digest(u64::MAX));
+        let (truth, honest_word) = checkpoint_of(&rig, is_synced, Digest(7));
+        let mut half_truth = truth.clone();
+        if let Proposal::Kept { digests, .. } | Proposal::Unsynced { digests, .. } = &mut half_truth {
+            digests[0] = Digest(8);
+        }
+        let before = rig.witness.cluster_state().latest().clone();
+        for lie in [lie, half_truth] {
+            insist(&mut rig, thief, &lie, &[(thief, own_word), (honest, honest_word)], 6);
+            assert_eq!(*rig.witness.cluster_state().latest(), before, "one director's word was taken");
+        }
+        insist(&mut rig, third, &truth, &[(honest, honest_word)], 1);
+        assert_eq!(rig.witness.cluster_state().latest().digest, Digest(7));
+    }
+}
+
+#[test]
+fn the_last_director_that_is_left_has_its_checkpoints_logged_after_five_seconds() {
+    let mut rig = with_three_of_each();
+    let mut is_logged_within = |digest, seconds| {
+        let (proposal, _) = checkpoint_of(&rig, true, digest);
+        insist(&mut rig, Address::Director(DirectorId(1)), &proposal, &[], seconds);
+        rig.witness.cluster_state().kept.digest == digest
+    };
+    assert!(
+        !is_logged_within(Digest(1), 4) && is_logged_within(Digest(2), 2) && is_logged_within(Digest(3), 1)
+    );
+}
+
+/// An open bug: see `journal/what-a-stolen-key-can-still-do.md`.
 #[test]
 #[should_panic(expected = "the thief's input took effect")]
 fn a_gate_cannot_act_for_a_player_who_has_never_come_to_it() {

@@ -63,6 +63,8 @@ pub struct Witness {
     pub chatter: f64,
     pub churn: f64,
     pub archiving: bool,
+    /// It proposes checkpoints, and without that no history either.
+    pub keeping: bool,
     /// Its plans say where the crowd is. Nobody moves from where they land.
     pub surveying: bool,
     /// No later checkpoint is kept, as no later tick is final.
@@ -107,6 +109,7 @@ impl Witness {
             chatter: 0.05,
             churn: 0.0,
             archiving: true,
+            keeping: true,
             surveying: true,
             last_final: Tick(u64::MAX),
             gate_is_up: true,
@@ -195,7 +198,9 @@ impl Witness {
         }
         if self.turn.is_multiple_of(RARELY) && self.cluster_state.is_some() {
             self.direct();
-            self.archive();
+            if self.keeping {
+                self.archive();
+            }
         }
         std::mem::take(&mut self.outbox)
     }

@@ -50,6 +50,11 @@ impl Ground {
             .any(|it| it.is_over(lower.z) && it.underside() <= upper.z)
     }
 
+    /// Whether some solid at a place has an underside, so that it may have several floors.
+    pub(crate) fn has_ceiling_at(&self, place: Place, role: Access) -> bool {
+        self.built_at(place, role).any(Solid::is_raised)
+    }
+
     /// The blocks and slabs at a place, at any height. Of a pile of blocks, at least the highest.
     fn built_at(&self, place: Place, role: Access) -> impl Iterator<Item = &Solid> {
         self.near(place, role, Question::Underfoot(place)).filter(move |it| !it.is_zone && it.contains(place))

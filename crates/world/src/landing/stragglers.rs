@@ -46,7 +46,7 @@ impl Landings {
         let anywhere = self.lattice(whole, role);
         let ground = self.ground.as_ref().expect("a tick has begun");
         // From inside a block under the open sky, the nearest ground would be its top.
-        if !ground.has_ceilings() && !ground.is_closed_at(place, elevation, role) {
+        if !ground.has_ceiling_at(place, role) && !ground.is_closed_at(place, elevation, role) {
             return self.land_anywhere(&anywhere);
         }
         self.way_out.take_if(|(whose, search)| *whose != role || !search.has_reached(place, elevation));
@@ -110,11 +110,15 @@ mod tests {
 
     #[test]
     fn one_who_is_deep_inside_a_block_is_a_straggler_and_lands_beside_it_if_there_is_any_ground() {
-        for (depth, height, lands_at) in [(110.0, 2.0, 0.0), (160.0, 200.0, 200.0)] {
+        let (rect, underside) = (Bounds::from_metres([0.0, 150.0, 4.0, 154.0]), crate::units(210.0));
+        let far_roof = crate::Block { rect, height: underside + crate::units(1.0), underside };
+        for (depth, height, lands_at, roof) in
+            [(110.0, 2.0, 0.0, None), (110.0, 2.0, 0.0, Some(far_roof)), (160.0, 200.0, 200.0, None)]
+        {
             let (rect, height) = (Bounds::from_metres([0.0, 0.0, 200.0, depth]), crate::units(height));
             let venue = Arc::new(Venue::hall(
                 Place::from_metres(200.0, 160.0),
-                vec![crate::Block { rect, height, underside: 0 }],
+                [crate::Block { rect, height, underside: 0 }].into_iter().chain(roof).collect(),
             ));
             let (body, ground) =
                 (Body::grown(BodyId(1), Place::from_metres(100.0, 20.0)), Ground::new(&venue));

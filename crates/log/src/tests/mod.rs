@@ -3,6 +3,7 @@
 mod adversary;
 mod airing;
 mod answers;
+mod ceilings;
 mod conspiracies;
 mod copies;
 mod crowd;

@@ -61,6 +61,8 @@ pub struct Game {
     pub evicts: bool,
     /// The others give this one of five up whenever they can. So it counts as old throughout.
     pub given_up: Option<usize>,
+    /// The setting without which nobody is given up. The game counts the one who is among the old disks.
+    disks_never_roll_back: bool,
     compacts: bool,
     /// Each with the latest term that anyone had when it was first learnt.
     pub committed: Vec<(Entry, u64)>,
@@ -76,7 +78,7 @@ fn holds(disk: &MemoryDisk, entry: &Entry) -> bool {
 
 fn boot(
     nth: usize,
-    replicas: usize,
+    (replicas, disks_never_roll_back): (usize, bool),
     nonce: u64,
     disk: &mut MemoryDisk,
     apply: impl FnMut(&Entry),
@@ -91,8 +93,7 @@ fn boot(
         capacity: 0,
         most_unkept_ticks: 0,
         inputs_in_a_wake: 0,
-        // The game says who is given up, if anyone, and counts that one among the old disks.
-        disks_never_roll_back: true,
+        disks_never_roll_back,
         longest_stride: 1,
         secret: [7; 16],
         copy_of: None,
@@ -102,11 +103,11 @@ fn boot(
 }
 
 impl Game {
-    pub fn new(seed: u64, replicas: usize) -> Game {
+    pub fn new(seed: u64, replicas: usize, disks_never_roll_back: bool) -> Game {
         let mut rng = Rng::with_seed(seed);
         let node = |nth| {
             let (mut disk, backups, jobs) = (MemoryDisk::default(), Vec::new(), VecDeque::new());
-            let log = boot(nth, replicas, rng.u64(..), &mut disk, |_| {});
+            let log = boot(nth, (replicas, disks_never_roll_back), rng.u64(..), &mut disk, |_| {});
             Node {
                 log,
                 disk,
@@ -121,7 +122,7 @@ impl Game {
         };
         let nodes = (0..replicas).map(node).collect();
         let (compacts, traced) = (rng.u8(..4) == 0, std::env::var_os("LOG_TRACE").is_some());
-        Game { rng, nodes, compacts, traced, ..Game::default() }
+        Game { rng, nodes, disks_never_roll_back, compacts, traced, ..Game::default() }
     }
 
     /// Every fault ends, and the group must go on.
@@ -312,6 +313,7 @@ impl Game {
 
     /// Wipes or rewinds its disk too, if it `ages` and the promise allows that now.
     pub fn restart(&mut self, nth: usize, ages: bool, nonce: u64) {
+        let disks_never_roll_back = self.disks_never_roll_back;
         let all = self.nodes.len();
         let is_old = |&other: &usize| self.nodes[other].is_old || self.given_up == Some(other);
         let old = (0..all).filter(|&other| other != nth).filter(is_old).count();
@@ -324,7 +326,9 @@ impl Game {
             (node.disk, node.is_old) = (backup.unwrap_or_default(), true);
         }
         trace!(self, "{nth} starts again, with an old disk: {}", node.is_old);
-        node.log = boot(nth, all, nonce, &mut node.disk, |entry| applied.push(entry.clone()));
+        node.log = boot(nth, (all, disks_never_roll_back), nonce, &mut node.disk, |entry| {
+            applied.push(entry.clone())
+        });
         node.to_apply = node.disk.durable_state().unwrap().snapshot.map_or(0, |snapshot| snapshot.index);
         node.life += 1;
         applied.into_iter().for_each(|entry| self.learn(nth, ToApply::Entry(entry)));

@@ -24,11 +24,20 @@ use game::Game;
 
 use super::for_each_seed;
 
-/// Goes on after a failure, as the rarer kinds would otherwise hide behind the commonest.
 fn search(seeds: u64, replicas: usize, plot: fn(&mut Game)) {
+    search_with(false, seeds, replicas, plot);
+}
+
+/// For a plot in which one of five is given up. By default that must come to nothing.
+fn search_with_either_setting(seeds: u64, plot: fn(&mut Game)) {
+    [true, false].into_iter().for_each(|setting| search_with(setting, seeds, 5, plot));
+}
+
+/// Goes on after a failure, as the rarer kinds would otherwise hide behind the commonest.
+fn search_with(disks_never_roll_back: bool, seeds: u64, replicas: usize, plot: fn(&mut Game)) {
     let tally = std::cell::RefCell::new((BTreeMap::<String, Vec<u64>>::new(), [0; 3]));
     for_each_seed(seeds, |seed| {
-        let mut game = Game::new(seed, replicas);
+        let mut game = Game::new(seed, replicas, disks_never_roll_back);
         let outcome = catch_unwind(AssertUnwindSafe(|| {
             game.must_go_on(2, |_| true, "at its first start");
             trace!(game, "the adversary takes over");
@@ -72,7 +81,7 @@ fn a_group_of_five_withstands_the_adversary() {
 
 #[test]
 fn a_group_of_five_withstands_the_adversary_though_one_is_given_up_at_any_time() {
-    search(1000, 5, |game| {
+    search_with_either_setting(1000, |game| {
         game.given_up = Some(game.rng.usize(..5));
         game.scramble();
     });
@@ -80,7 +89,7 @@ fn a_group_of_five_withstands_the_adversary_though_one_is_given_up_at_any_time()
 
 #[test]
 fn four_of_five_withstand_power_cuts_that_their_leader_outlives() {
-    search(1000, 5, Game::stage_power_cuts);
+    search_with_either_setting(1000, Game::stage_power_cuts);
 }
 
 #[test]
@@ -97,7 +106,7 @@ fn a_group_of_five_withstands_any_run_of_scenes() {
 #[test]
 fn elections_do_not_repeat_in_step_for_ever() {
     for seed in [5_047_253, 5_047_254] {
-        let mut game = Game::new(seed, 5);
+        let mut game = Game::new(seed, 5, false);
         game.must_go_on(2, |_| true, "at its first start");
         game.stage_scenes();
         game.end();

@@ -17,4 +17,16 @@ To have every replica listen to the rolls would need no entry. But a replica tha
 
 **Cost.** Two bytes in each entry, and about ten for each player who goes without leaving. A body may stay 7 to 10 s longer if an election comes just as its time is up.
 
-**Left.** While no leader lasts 7 s, no new absence is logged. `an_absent_body_goes_though_no_leader_lasts_over_five_seconds` is expected to fail.
+## While no leader lasts 7 s
+
+No new absence was logged then, and no leader got old enough to show anybody out.
+
+The log now also counts the seals since a leader last lasted 10 s. Beyond 17 s of them, a leader logs everyone whom it has not heard named as absent, and takes that back at their gate's roll. A young leader shows out those who are 10 s past their time.
+Each leader starts its sweep at another place, or short ones would never reach the end of a full house.
+
+To log who is there, and not who is absent, would need no such mode. But it would cost entries and state for the whole crowd, all the time.
+
+**Test.** `an_absent_body_goes_though_no_leader_lasts_over_five_seconds`, also with players who stay.
+
+**Cost.** One byte in each entry. From about the third election in quick succession, up to 256 bodies and 256 spectators are logged as absent in a tick, and later as back. A body may stay about 30 s longer then.
+A spectator, whom no shard vouches for, could be shown out if no leader heard their gate's roll in 104 s of counted seals.

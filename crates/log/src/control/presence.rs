@@ -2,7 +2,8 @@
 //! still be serving them, so such a body is removed only if its shard has not heard from its player either.
 //!
 //! Absence is counted in seals that were made while gates were speaking, so no outage counts as absence. Only the leader
-//! hears who is there. It logs who is not, so that its successor goes on counting.
+//! hears who is there. It logs who is not, so that its successor goes on counting. While no leader lasts long enough to tell,
+//! each logs everyone as absent until it has heard them named.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,6 +22,8 @@ const NAMED_WITHIN: u64 = (2 * ROLL_EVERY_SWEEPS + 1) * TICKS_PER_SECOND;
 
 /// One entry may seal many ticks, and a new leader may wait a roll for its first gate. More than that was an outage.
 const MOST_AT_ONCE: u64 = ROLL_EVERY_SWEEPS * TICKS_PER_SECOND;
+/// A leader that has counted so many seals has heard every gate's roll.
+const SETTLED_AFTER: u64 = NAMED_WITHIN + MOST_AT_ONCE;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Absentee {
@@ -35,6 +38,8 @@ pub struct AbsenceNews {
     counts: u64,
     /// For how many seals each has been away, or none if they are back.
     changes: BTreeMap<Absentee, Option<u64>>,
+    #[serde(default)]
+    is_settled: bool,
 }
 
 /// Those whom no gate has named for a while, as it is logged.
@@ -42,11 +47,15 @@ pub struct AbsenceNews {
 pub struct Absences {
     clock: u64,
     since: BTreeMap<Absentee, u64>,
+    /// The seals that have been counted since a leader was last settled.
+    #[serde(default)]
+    unsettled: u64,
 }
 
 impl Absences {
     pub fn follow(&mut self, news: &AbsenceNews) {
         self.clock += news.counts;
+        self.unsettled = if news.is_settled { 0 } else { self.unsettled + news.counts };
         for (&who, away) in &news.changes {
             match away {
                 Some(away) => _ = self.since.insert(who, self.clock.saturating_sub(*away)),
@@ -105,7 +114,14 @@ impl Presence {
         let logged = state.absences.since.get(&who).map(|since| state.absences.clock - since);
         let away = match logged.filter(|_| !self.named.contains_key(&who)) {
             // They may be back, and their gate's roll on its way.
-            Some(away) => return away > SHOWN_OUT_TICKS && self.clock > NAMED_WITHIN + MOST_AT_ONCE,
+            Some(away) if self.clock <= SETTLED_AFTER => return away > SHOWN_OUT_TICKS + SETTLED_AFTER,
+            Some(away) => return away > SHOWN_OUT_TICKS,
+            None if state.absences.unsettled > SETTLED_AFTER + NAMED_WITHIN
+                && !self.named.contains_key(&who) =>
+            {
+                self.news.changes.insert(who, Some(0));
+                return false;
+            }
             None => self.clock - *self.named.entry(who).or_insert(self.clock),
         };
         if away > NAMED_WITHIN && logged.is_none() {
@@ -150,7 +166,16 @@ impl Presence {
         if self.clock - spoke >= GATES_SILENT_TICKS {
             return BTreeSet::new();
         }
+        if self.clock == 0 {
+            // Leaders that are soon gone must not all look at the same few.
+            let skipped = |all: usize| (state.sealed.0 as usize).wrapping_mul(SWEEP) % all.max(1);
+            self.sweep_from =
+                state.members.keys().nth(skipped(state.members.len())).copied().unwrap_or_default();
+            let spectators = || state.spectators.from(PlayerId(0));
+            self.spectators_from = spectators().nth(skipped(spectators().count())).map(|it| it.player);
+        }
         (self.clock, self.news.counts) = (self.clock + seals, seals);
+        self.news.is_settled = self.clock > SETTLED_AFTER;
         let mut bodies = state.members.range(self.sweep_from..).map(|(&body, _)| body);
         for body in bodies.by_ref().take(SWEEP).filter(|body| !state.leaving.contains(body)) {
             if self.has_long_gone(Absentee::Body(body), state) {

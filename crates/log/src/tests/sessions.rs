@@ -1127,17 +1127,23 @@ fn the_newest_ticket_that_a_session_shows_decides_its_passes_and_each_claims_its
 }
 
 #[test]
-#[should_panic(expected = "the body is still there")]
 fn an_absent_body_goes_though_no_leader_lasts_over_five_seconds() {
-    let (mut rig, fan) = quiet_venue(9);
-    rig.witness.sessions.remove(&PLAYER);
-    rig.witness.players.insert(PLAYER, Player::Away(fan.body));
-    for _ in 0..28 {
-        rig.run_for(seconds(4));
-        let leader = rig.leader(Group::Control).unwrap();
-        rig.kill(leader);
-        rig.run_for(seconds(1));
-        rig.start(leader);
+    for players in [1, 3] {
+        let mut rig = Rig::new(1, 1, 3, 9);
+        rig.witness.chatter = 0.0;
+        let mut rig = rig.with_players(players);
+        let fan = rig.witness.admitted(PLAYER.0);
+        rig.witness.sessions.remove(&PLAYER);
+        rig.witness.players.insert(PLAYER, Player::Away(fan.body));
+        for nth in 0..28 {
+            rig.run_for(seconds(4));
+            assert!(nth >= 18 || rig.witness.history.left.is_empty(), "a body went early");
+            let leader = rig.leader(Group::Control).unwrap();
+            rig.kill(leader);
+            rig.run_for(seconds(1));
+            rig.start(leader);
+        }
+        assert!(rig.witness.history.left.contains_key(&fan.body), "the body is still there");
+        assert_eq!(rig.witness.history.left.len(), 1, "one who was there was shown out");
     }
-    assert!(rig.witness.history.left.contains_key(&fan.body), "the body is still there");
 }

@@ -1,8 +1,8 @@
 //! One child process, and what it has used.
 
 use std::fs::{self, OpenOptions};
-use std::io;
-use std::path::Path;
+use std::io::{self, Read, Seek, SeekFrom};
+use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
@@ -10,6 +10,9 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde::{Deserialize, Serialize};
 
 use super::Cores;
+
+/// A part's log is beside the replicas' folders, and a full disk stops the show.
+const LONGEST_LOG_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Usage {
@@ -28,6 +31,7 @@ impl Usage {
 /// Dropping it kills the process.
 pub struct Child {
     process: std::process::Child,
+    log: PathBuf,
     pub started: Instant,
     usage: Usage,
     /// Once this is known, the process id may be another's.
@@ -42,7 +46,7 @@ impl Child {
             OpenOptions::new().append(true).create(true).open(log).map_or_else(|_| Stdio::null(), Stdio::from)
         };
         let process = command.stdout(output()).stderr(output()).spawn()?;
-        Ok(Child { process, started: Instant::now(), usage: Usage::default(), ended: None })
+        Ok(Child { process, log: log.into(), started: Instant::now(), usage: Usage::default(), ended: None })
     }
 
     /// The same, kept to `cores` if there are any.
@@ -50,6 +54,14 @@ impl Child {
         match cores {
             Some(cores) => cores.confine(|| Child::spawn(command, log))?,
             None => Child::spawn(command, log),
+        }
+    }
+
+    /// Once its log is too long, moves the last of it to a file of the same name and `.1`, and empties it. The child goes on
+    /// appending, and a line that it writes just then may be lost.
+    pub fn rotate_log(&self) {
+        if fs::metadata(&self.log).is_ok_and(|it| it.len() > LONGEST_LOG_BYTES) {
+            let _ = rotate(&self.log);
         }
     }
 
@@ -116,8 +128,46 @@ impl Child {
     }
 }
 
+fn rotate(log: &Path) -> io::Result<()> {
+    let mut file = OpenOptions::new().read(true).write(true).open(log)?;
+    file.seek(SeekFrom::End(-(LONGEST_LOG_BYTES as i64)))?;
+    // With no room for the copy, it matters all the more that the log is emptied.
+    let _ = fs::File::create(log.with_extension("log.1"))
+        .and_then(|mut older| io::copy(&mut (&file).take(2 * LONGEST_LOG_BYTES), &mut older));
+    file.set_len(0)
+}
+
 impl Drop for Child {
     fn drop(&mut self) {
         self.kill();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_childs_log_is_bounded_and_its_last_lines_are_kept() {
+        let folder = tempfile::tempdir().unwrap();
+        let (log, older) = (folder.path().join("gate-0.log"), folder.path().join("gate-0.log.1"));
+        let mut child = Child::spawn(Command::new("cat").stdin(Stdio::piped()), &log).unwrap();
+        let mut input = child.process.stdin.take().unwrap();
+        let length = |path: &Path| fs::metadata(path).unwrap().len();
+        let mut say = |bytes: &[u8]| {
+            let expected = length(&log) + bytes.len() as u64;
+            io::Write::write_all(&mut input, bytes).unwrap();
+            while length(&log) < expected {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            child.rotate_log();
+        };
+        for flood in [b'a', b'b'] {
+            say(&[vec![flood; LONGEST_LOG_BYTES as usize], b"end".into()].concat());
+            assert_eq!([length(&log), length(&older)], [0, LONGEST_LOG_BYTES]);
+            assert!(fs::read(&older).unwrap().ends_with(&[&[flood][..], b"end"].concat()));
+        }
+        say(b"more");
+        assert_eq!(fs::read(&log).unwrap(), b"more");
     }
 }

@@ -139,8 +139,9 @@ impl Launcher {
         }
     }
 
-    /// The parts that have ended by themselves since the last call.
+    /// The parts that have ended by themselves since the last call. It also keeps all parts' logs within their bound.
     pub fn reap(&mut self) -> Vec<(Address, ExitStatus)> {
+        self.running.values().for_each(Child::rotate_log);
         let ended = self.running.iter_mut().filter_map(|(&part, child)| Some((part, child.ended()?)));
         let ended: Vec<_> = ended.collect();
         ended.iter().for_each(|&(part, _)| self.kill(part));

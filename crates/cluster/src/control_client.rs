@@ -124,15 +124,18 @@ impl ControlClient {
         let before = self.pull();
         self.leader = control_update.leader.unwrap_or(self.leader);
         // The answer to a pull that this part made before it was restarted may have no terrain.
-        if let Some(cluster_state) =
-            control_update.cluster_state.filter(|cluster_state| cluster_state.version > self.version())
+        if control_update.cluster_state.as_ref().is_some_and(|it| it.version > self.version())
+            && let Some(cluster_state) = control_update.cluster_state_for(self.cluster_state.as_deref())
             && let Some(terrain) = self
                 .cluster_state
                 .as_ref()
                 .map(|known| known.venue.terrain.clone())
                 .or(control_update.terrain)
-            && let Some(cluster_state) =
-                cluster_state.on(&terrain).with_code_of(self.cluster_state.as_deref())
+            && let Some(cluster_state) = match control_update.venue_since {
+                Some(_) => Arc::unwrap_or_clone(cluster_state),
+                None => cluster_state.on(&terrain),
+            }
+            .with_code_of(self.cluster_state.as_deref())
         {
             self.cluster_state = Some(cluster_state.into());
         }

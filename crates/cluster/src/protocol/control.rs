@@ -125,6 +125,24 @@ impl ClusterState {
             .flat_map(|show| &mut Arc::make_mut(show).modules)
     }
 
+    /// Whether its checkpoints have the venue that holds now, as they do but for a second or two after a change.
+    pub fn has_one_venue(&self) -> bool {
+        let Venue { size, zones, blocks, terrain: _ } = &*self.venue;
+        let mut venues = [&self.kept, self.latest()].into_iter().map(|it| &it.venue);
+        venues.all(|it| (&it.size, &it.zones, &it.blocks) == (size, zones, blocks))
+    }
+
+    /// The same, with this in the place of all its venues.
+    pub fn in_venue(&self, venue: &Arc<Venue>) -> ClusterState {
+        let moved = |it: &Checkpoint| Arc::new(Checkpoint { venue: (**venue).clone(), ..it.clone() });
+        ClusterState {
+            venue: venue.clone(),
+            kept: moved(&self.kept),
+            unsynced: self.unsynced.as_ref().map(|(it, hashes)| (moved(it), hashes.clone())),
+            ..self.clone()
+        }
+    }
+
     /// The same, with all of its venues on this terrain. It is sent on a bare one.
     pub fn on(&self, terrain: &Terrain) -> ClusterState {
         ClusterState {

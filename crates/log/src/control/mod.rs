@@ -10,6 +10,7 @@ mod confirmations;
 mod directory;
 #[cfg(test)]
 mod door;
+mod editions;
 #[cfg(test)]
 mod exactly_once;
 mod grants;
@@ -50,6 +51,7 @@ use std::sync::Arc;
 
 use archive_marks::ArchiveMarks;
 pub use confirmations::Confirmations;
+use editions::VenueSent;
 use leader_state::LeaderState;
 pub use memos::Memos;
 use obstacles::DoorWatch;
@@ -130,6 +132,7 @@ pub struct Control {
     /// Of the last ticks to be sealed.
     tick_events: VecDeque<Arc<TickEvents>>,
     bookmarks: Bookmarks,
+    venue_sent: VenueSent,
     registers: Registers,
     shadow: ShadowFeed,
     /// Perhaps for an earlier term of this leader.
@@ -164,6 +167,7 @@ impl Control {
             next_waiting: Time::default(),
             tick_events: VecDeque::new(),
             bookmarks: Bookmarks::default(),
+            venue_sent: VenueSent::default(),
             registers: Registers::default(),
             shadow: ShadowFeed::new(),
             is_checking_tickets: false,
@@ -354,8 +358,7 @@ impl Control {
         let sealed = self.state.sealed;
         let in_memory_from = sealed.next() - self.tick_events.len() as u64;
         let (mut put_off, mut spent) = (false, 0);
-        let bare = LazyCell::new(|| Arc::new(self.state.open_cluster_state().on(&Default::default())));
-        let codeless = LazyCell::new(|| Arc::new((**bare).clone().without_code()));
+        let editions = self.state.cluster_state.as_ref().map(|it| self.venue_sent.editions_of(it));
         let decided = self.vouched_for(log);
         let receipt = LazyCell::new(|| receipts::receipt(&self.state, decided?));
         self.pulls.serve(now, |asker, pull| {
@@ -367,13 +370,7 @@ impl Control {
             let terrain = news
                 .filter(|_| pull.cluster_state == 0)
                 .map(|cluster_state| cluster_state.venue.terrain.clone());
-            let cluster_state = news.map(|it| {
-                if pull.modules != 0 && pull.modules == it.modules_tag() {
-                    codeless.clone()
-                } else {
-                    bare.clone()
-                }
-            });
+            let (cluster_state, venue_since) = news.and(editions.as_ref()).map(|it| it.answer(pull)).unzip();
             let from = pull.from.filter(|&from| from <= sealed);
             let sheet = self.state.cues.sheet();
             let cues = pull.cues.filter(|&has| sheet.version > has);
@@ -388,6 +385,7 @@ impl Control {
             let mut control_update = ControlUpdate {
                 version,
                 cluster_state,
+                venue_since: venue_since.flatten(),
                 terrain,
                 cues: None,
                 tick_events: Vec::new(),

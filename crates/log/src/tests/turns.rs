@@ -78,9 +78,9 @@ fn a_leader_asks_for_a_long_entrys_mark_in_the_turn_before_it_applies_that() {
 
 /// A world's first venue may have any number of them.
 #[test]
-#[should_panic(expected = "the zones were sent again")]
 fn a_venues_zones_are_sent_to_a_part_only_when_they_change() {
     let mut rig = super::rig::Rig::small(1).with_players(1);
+    let before = rig.witness.cluster_state.clone().unwrap();
     let mut venue = quayside_world::Venue::plaza();
     let seat = quayside_world::Zone::open(venue.bounds());
     venue.zones.extend((0..3000).map(|nth| (format!("seat {nth}"), seat.clone())));
@@ -96,4 +96,13 @@ fn a_venues_zones_are_sent_to_a_part_only_when_they_change() {
     let sizes = Vec::from_iter(states.map(|state| crate::to_bytes(state).len()));
     assert!(!sizes.is_empty(), "no checkpoint was kept");
     assert!(sizes.iter().all(|&bytes| bytes < 10_000), "the zones were sent again");
+    let known = rig.witness.cluster_state();
+    assert!(known.venue.zones.len() > 3000 && known.kept.venue == *known.venue);
+
+    // A part that has restarted since it asked may have any older venue, or none.
+    let last = rig.witness.overheard.iter().flatten().rev().find_map(|message| match message {
+        Message::ControlUpdate(update) if update.cluster_state.is_some() => Some(update),
+        _ => None,
+    });
+    assert_eq!([None, Some(&*before)].map(|known| last.unwrap().cluster_state_for(known)), [None, None]);
 }

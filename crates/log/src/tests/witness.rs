@@ -402,7 +402,7 @@ impl Witness {
 
     fn hear_control_update(&mut self, control_update: ControlUpdate) {
         self.receipt = control_update.receipt;
-        match (&self.cluster_state, control_update.cluster_state) {
+        match (&self.cluster_state, control_update.cluster_state_for(self.cluster_state.as_deref())) {
             (Some(known), Some(told)) if told.version == known.version => assert_eq!(*known, told),
             (Some(known), Some(told)) if told.version < known.version => {}
             (_, told) => self.cluster_state = told.or(self.cluster_state.take()),

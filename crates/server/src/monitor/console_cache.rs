@@ -53,8 +53,8 @@ impl ConsoleCache {
     pub fn overhear(&mut self, message: &Message) {
         match message {
             Message::ControlUpdate(control_update) => {
-                let cluster_states =
-                    self.cluster_state.take().into_iter().chain(control_update.cluster_state.clone());
+                let told = control_update.cluster_state_for(self.cluster_state.as_deref());
+                let cluster_states = self.cluster_state.take().into_iter().chain(told);
                 self.cluster_state = cluster_states.max_by_key(|cluster_state| cluster_state.version);
             }
             Message::Survey(survey) => _ = self.surveys.insert(survey.lot, survey.clone()),

@@ -4,7 +4,7 @@ Independent tests of af424dcd, and of the first fixes to it, left these. None ha
 
 ## By reading
 
-- No director seems to compare its digest with another's, so one faulty director could announce a wrong one.
+- Directors compare digests only at a checkpoint, and [no operator is told if they differ](../what-a-stolen-key-can-still-do.md). So one faulty director could announce a wrong one.
 - A halt for fuel may drop the sums of rewards that the rules took in their last ticks.
 - `change` may skip its check for the last working gate if another kind of part is already wholly down.
 - With 64 cues open, a call to go off air is refused.
@@ -30,7 +30,4 @@ Independent tests of af424dcd, and of the first fixes to it, left these. None ha
 
 ## Tests that a review found less strict, and that are still so
 
-- `resized()`, in the tests of `change --players`, accepts two changes where it accepted one. W7's negative case is a little narrower.
-- The test of pruning beside a younger branch compares the branch's files, and no longer replays it. The test of `--old-parts` no longer shows a call that is listed as undone.
-- The test of a bundle's keys cannot tell that `tickets.pub` was removed, as that file now has other names.
 - Three tests of the gate [pass by their dice](bug-tk3-a-reload-spent-the-allowance.md), and its rig keeps an old client's fetch so that their load is unchanged.

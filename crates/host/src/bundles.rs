@@ -97,6 +97,8 @@ fn make_one_file(original: &Path, copy: &Path) -> std::io::Result<()> {
 mod tests {
     use std::os::unix::fs::MetadataExt;
 
+    use rustix::fs::inotify;
+
     use super::*;
     use crate::config::{Ports, Size};
     use crate::keys::access::viewer_token;
@@ -147,11 +149,20 @@ mod tests {
         let copies = config.bundles_folder().join("0/keys");
         let keys =
             Vec::from_iter(Files::real().list(&copies).unwrap().iter().map(|it| fs::File::open(it).unwrap()));
+        // The ticket key has other names, so its count of links would not show that this one had gone.
+        let watcher = inotify::init(inotify::CreateFlags::NONBLOCK).unwrap();
+        let removals = inotify::WatchFlags::DELETE | inotify::WatchFlags::MOVED_FROM;
+        inotify::add_watch(&watcher, &copies, removals).unwrap();
         write_all(&config).unwrap();
         assert!(
             keys.len() > 3 && keys.iter().all(|it| it.metadata().unwrap().nlink() > 0),
             "a key was removed"
         );
+        let mut buffer = [std::mem::MaybeUninit::uninit(); 4096];
+        let mut removed = inotify::Reader::new(&watcher, &mut buffer);
+        while let Ok(event) = removed.next() {
+            assert_eq!(event.file_name(), Some(c"tickets.link"), "a key was removed");
+        }
     }
 
     #[test]

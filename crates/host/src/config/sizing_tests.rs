@@ -38,7 +38,8 @@ pub(super) fn count(config: &Config, role: Role) -> usize {
 
 pub(super) fn resized(config: &Config, players: u32) -> Config {
     let mut new = config.clone();
-    let Resized { relieved, .. } = new.resize(players, None, &config.machines_and_idle_ones()).unwrap();
+    let left_to_do = new.resize(players, None, &config.machines_and_idle_ones()).unwrap();
+    assert_eq!(left_to_do, Resized::default(), "it takes a second change");
     let addresses = Vec::from_iter(
         new.parts
             .values()
@@ -46,7 +47,6 @@ pub(super) fn resized(config: &Config, players: u32) -> Config {
             .flatten(),
     );
     assert_eq!(BTreeSet::from_iter(&addresses).len(), addresses.len(), "two parts share a port");
-    new.parts.retain(|part, _| !relieved.contains(part));
     new
 }
 
@@ -154,7 +154,11 @@ fn gates_that_leave_the_log_go_only_when_the_operator_deletes_them() {
     let old = config.clone();
     let Resized { outstaying, .. } = config.resize(5000, None, &config.machines_and_idle_ones()).unwrap();
     assert_eq!(outstaying, Vec::from_iter(old.gates().map(|it| it.0)));
-    let mut again = resized(&resized(&config, 5000), 5000);
+    let mut again = config.clone();
+    for _ in 0..2 {
+        let left_to_do = again.resize(5000, None, &config.machines_and_idle_ones()).unwrap();
+        assert_eq!(left_to_do, Resized { relieved: Vec::new(), outstaying: outstaying.clone() });
+    }
     assert!(old.gates().all(|(gate, _)| again.parts[&gate] == old.parts[&gate]));
     again.parts.retain(|part, _| !outstaying.contains(part));
     let last = resized(&again, 5000);

@@ -505,7 +505,9 @@ mod tests {
         assert!(said.contains("They wait for machine 2") && !said.contains("--no-disk-is-old"), "{said}");
         let lost: Change = ("control", |it| it.waits = Some(STOPPED_FOR_LOSS.into()));
         for other in [lost, gone("control-1")] {
-            assert!(!problems(&[STOPPED, waiting, gone("control-2"), other]).contains("They wait for"));
+            let said = problems(&[STOPPED, waiting, gone("control-2"), other]);
+            let advice = ["They wait for", "quayside repair", "repair.md", "--no-disk-is-old"];
+            assert!(!advice.iter().any(|it| said.contains(it)), "{said}");
         }
     }
 

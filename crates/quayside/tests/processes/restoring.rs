@@ -250,6 +250,9 @@ fn a_ban_that_the_store_lacks_is_kept_from_a_control_replicas_disk_that_is_left(
         kept.contains(ban) && !undone.contains(ban) && contents(&folder.join("left")) == before,
         "{said}"
     );
+    let later_calls = calls.lines().skip_while(|&it| it != ban).filter(|it| !kept.contains(it));
+    let later_calls = Vec::from_iter(later_calls.filter(|it| it.starts_with("tick ")));
+    assert!(!later_calls.is_empty() && later_calls.iter().all(|it| undone.contains(it)), "{calls}{said}");
     assert_eq!(banned_in("new"), banned_in("whole"));
     let [_, error] = refused(folder, "restore --store store --data other --old-parts left/control-1");
     assert!(error.contains("holds no part's folder"), "{error}");

@@ -165,6 +165,18 @@ fn a_younger_branch_does_not_keep_the_live_history_from_making_room_and_keeps_it
     let pruned = crate::generation::prune_through(&hall.history, Tick(4200)).unwrap();
     assert_eq!((pruned.begins_after, pruned.held_by), (Tick(4200), None));
     assert!(!before.is_empty() && own_files() == before);
+
+    // It can still be replayed, from a checkpoint of its own.
+    let mut checkpoints = branch.ticks(Kind::Checkpoint).unwrap().into_iter().map(|(tick, _)| tick);
+    let from = checkpoints.find(|&it| it > Tick(3000)).unwrap();
+    let stretch = branch.last_stretch().unwrap();
+    let live = |tick: Tick| hall.digests[tick.0 as usize - 1];
+    assert_eq!(branch.state(&stretch, from).unwrap().checkpoint.digest, live(from));
+    let entries = branch.follow(&stretch, from).flat_map(|it| it.unwrap().0.entries);
+    let tick_events = Vec::from_iter(entries.map(|it| it.tick_events));
+    assert!(tick_events.iter().map(|it| it.tick).eq(from.next().through(hall.world.tick())));
+    let announced = Vec::from_iter(tick_events.iter().flat_map(|it| &it.announced));
+    assert!(announced.len() + 60 >= tick_events.len() && announced.iter().all(|it| it.1 == live(it.0)));
 }
 
 #[test]

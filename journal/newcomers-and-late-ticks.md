@@ -53,6 +53,20 @@ So at a full house's rate, handshakes, tickets and first frames add 0.7 ms to on
 **The worst turns are 4 ms longer, and we take those for memory.** On these virtual machines the first touch of a huge page takes 4.2 ms, as the host has to supply it, against 0.09 ms for one that it has supplied before.
 That counts as the thread's own processor time, so no report shows it as a stall.
 
+## The indexer's fresh memory
+
+A gate keeps 264 final views, of about 2 MB each at a full house. So while the crowd comes, and for seconds after, it grows by a huge page in every tick: from 60 to 780 MB in 24 s. The indexer touched each page
+while it made a view that every frontend was waiting for. It now touches the next 4 MB of its heap just after it has passed a final view on, unless more scenes wait.
+
+24,000 joined in 8 s, all but 200 of them fed to the log. Two gates of one rehearsal did so and two did not, in one run. This is the processor time of the indexer's turns that made a final view, 2,349 for each pair:
+
+| | Typical, ms | Nine tenths | p99 | Over 3 ms |
+|---|---|---|---|---|
+| Before | 0.41 | 3.7 | 5.9 | 254 |
+| It touches its heap ahead | 0.39 | 0.75 | 1.2 | 1 |
+
+The work has only moved: 263 of the touches took over 2 ms, and the longest 14. A scene that comes meanwhile waits. A gate holds about 5 MB more. Frontends look for packets every 5.6 ms, so they have no such quiet moment, and are as they were.
+
 ## A wrong guess
 
 In two full houses the worst second for answers was that in which 2,000 came back at once. Five more had the same return and no such second.

@@ -69,6 +69,16 @@ pub fn start_again_with_huge_pages() {
     tracing::warn!("cannot start again with huge pages, so each player will cost more: {error}");
 }
 
+/// Touches the memory that the calling thread's heap will next grow into, at a moment when nobody waits for the thread.
+/// The first touch of a huge page takes 4 ms in a virtual machine whose host has yet to supply it. If the heap has not
+/// grown since the last call, this takes under a microsecond. See journal/newcomers-and-late-ticks.md.
+pub fn touch_heap_ahead() {
+    const HUGE_PAGE: usize = 2 << 20;
+    let mut room = Vec::<u8>::with_capacity(2 * HUGE_PAGE);
+    room.spare_capacity_mut().iter_mut().step_by(HUGE_PAGE).for_each(|byte| _ = byte.write(0));
+    std::hint::black_box(room.spare_capacity_mut());
+}
+
 /// The usual soft limit of 1,024 is too few for a gate, or for a log replica among 400 nodes. Call it
 /// before starting threads.
 pub fn allow_many_sockets() {

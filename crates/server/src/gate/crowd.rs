@@ -136,10 +136,12 @@ impl Duty for Indexing {
             self.queue.length.fetch_sub(1, SeqCst);
         }
         let Indexing { indexer, queue, frontends, to_coder, backend, .. } = self;
-        let pass_on = |indexed| match indexed {
+        let mut has_made_a_final = false;
+        let mut pass_on = |indexed| match indexed {
             Indexed::ToFrontends(snapshot) => publish(frontends, &Update::Snapshot(snapshot)),
             Indexed::ToBackend(report) => backend.send(Report::Indexer(report)).map(drop),
             Indexed::ToCoder(tick) => {
+                has_made_a_final = true;
                 queue.coders_backlog.add(Instant::now());
                 match to_coder.try_send(tick) {
                     Err(mpsc::TrySendError::Disconnected(_)) => Err(io::Error::other("the coder has ended")),
@@ -151,6 +153,10 @@ impl Duty for Indexing {
         // By the time at which it began to look: a scene that has come since is not overdue.
         indexer.wake(began, |indexed| failure = pass_on(indexed).err().or(failure.take()));
         failure.map_or(Ok(()), Err)?;
+        // Final views are kept for seconds, so while the crowd grows each needs fresh memory. The next scenes are furthest off now.
+        if has_made_a_final && queue.length.load(SeqCst) == 0 {
+            quayside_host::process::touch_heap_ahead();
+        }
         let awaited = indexer.scenes_awaited();
         queue.wakes_at.store(awaited, SeqCst);
         let has_work = queue.length.load(SeqCst) >= awaited;

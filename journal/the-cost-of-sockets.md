@@ -41,7 +41,7 @@ The last two rows are means of two gates each. An earlier run of the first three
 We expected 30 on both: it seems still to send one in each round trip. At about 3 µs each, that is 30 to 75 µs of a Firefox player's second. Chromium offers no such thing, and bots send Chromium's packets, so no benchmark shows it.
 quinn drops transport parameters that it does not know, so we look for the offer's eight bytes in the hello.
 
-**A partner's bare acknowledgements stay,** 2.8 a player-second, or about 4% of a thread. A prototype held them until 550 ms of silence. That needs a `max_ack_delay` of 600 ms, which is announced in the handshake, before anyone
+**A partner's bare acknowledgements stay** ([until there were twice as many](a-partners-acknowledgements.md)), 2.8 a player-second, or about 4% of a thread. A prototype held them until 550 ms of silence. That needs a `max_ack_delay` of 600 ms, which is announced in the handshake, before anyone
 knows that the connection is a partner's, and a partner may become the gate. On every connection it would make a lost CONNECT cost 400 ms more, and we add no delay. None of these was built:
 
 | Way round | Why not |

@@ -63,7 +63,9 @@ impl End {
         let Some(connection) = &mut self.host.connection else { return };
         if let Some(message) = message {
             connection.send([&[DATAGRAM_PREFIX], message].concat().into());
-        } else if connection.is_at_ease() && !ms.is_multiple_of(tuning::HOLD_ACKS.as_millis() as u64) {
+        } else if connection.is_at_ease()
+            && !ms.is_multiple_of(connection.holds_acks_for().as_millis() as u64)
+        {
             return;
         }
         connection.on_timeout(now, |event| panic!("{event:?}"));
@@ -295,4 +297,30 @@ fn a_queue_of_three_seconds_that_builds_up_over_eight_costs_no_final_tick() {
 fn a_queue_of_four_seconds_costs_no_final_tick() {
     let skipped = final_ticks_skipped(4_000, 1).len();
     assert!(skipped == 0, "{skipped} never came");
+}
+
+/// The packets of a gate that has nothing to say, and of a player who sends a message so often, in 14 s.
+fn packets_with_a_partner(every_ms: u64) -> [usize; 2] {
+    let (start, mut random) = (Instant::now(), fastrand::Rng::with_seed(1));
+    let (mut gate, mut player) = connect(start);
+    for ms in 0..21_000 {
+        let now = start + Duration::from_millis(ms);
+        if ms == 7_000 {
+            (gate.packets, player.packets) = (0, 0);
+        }
+        gate.hear(now, &mut player, |_| {});
+        player.hear(now, &mut gate, |_| {});
+        gate.speak(now, ms, None, SOUND, &mut random);
+        player.speak(now, ms, (ms > 2_000 && ms % every_ms == 0).then_some(&[7; 40]), SOUND, &mut random);
+    }
+    [gate.packets, player.packets]
+}
+
+#[test]
+fn a_partner_acknowledges_seldom_and_its_player_takes_that_for_no_loss() {
+    let [acknowledgements, inputs] = packets_with_a_partner(35);
+    assert!(acknowledgements <= if LEAN[0] { 42 } else { 96 }, "{acknowledgements}");
+    assert!(inputs <= 402, "{inputs}");
+    let [_, inputs] = packets_with_a_partner(1_010);
+    assert!(inputs <= 16, "{inputs} packets for 14 messages, so some were probes");
 }

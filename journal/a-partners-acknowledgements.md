@@ -41,7 +41,7 @@ With every input going to both gates they are nearly 6. A gate now announces a `
 The count is sound, and the cores are not: runs differ by that much anyway. Side by side in one busy rehearsal, two gates with the change took 0.76 and 0.79 cores, and two without 0.77 and 0.75. At the profile's price of a packet, three are 2% of a gate.
 
 **It costs 200 ms when a `CONNECT` is lost,** or the client's HTTP/3 settings, since a client waits for the announced delay before it repeats anything. That is about one dial in a hundred on a line that loses 0.5%.
-A player who turns to their partner dials nobody. A browser that is probing after an outage also starts from a wait that is 200 ms longer. No browser was timed.
+A player who turns to their partner dials nobody. A browser that is probing after an outage also starts from a wait that is 200 ms longer. No browser was timed, though Chromium and Firefox pass the tests on bad paths.
 
 | Not built | Why not |
 |---|---|

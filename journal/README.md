@@ -26,6 +26,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Failure zones](failure-zones.md): dealing replicas, lanes and partners so that any one zone can go.
 - [The headliner on one computer](the-headliner-on-one-computer.md): which threads run out first, and two void runs.
 - [Who goes first when cores are short](who-goes-first.md): priorities on one computer.
+- [Threads that stand in](threads-that-stand-in.md): hosts stop one core at a time, so another core takes the turn.
 - [Splitting the server](splitting-the-server.md): four crates in place of one whose modules imported in a circle, and consensus apart from the log.
 
 ## Physics and the crowd

@@ -414,3 +414,27 @@ This is the proof of the build as it stands. On one set, taken as it comes: does
 Twins are about to be built, on other machines or on other threads. When a host takes time, does it take one core or all of a machine's at once? Only in the first case can a second thread stand in.
 And on today's build, which stalls are behind the worst ticks and inputs, and does a TCP connection that stands still show in the kernel's counters? One computer has no such hosts, and cannot hold the crowd.
 The peak is played three times on one set: plain, with a probe on every core, and with gates in real time.
+
+**One core at a time.** That led to [threads that stand in](threads-that-stand-in.md), which has the probe's figures. 5032a608, built as for a release, played six times on 81 machines: 15 of 3 cores for the log, 15 of 5 for sim nodes, and 48 of 8 for gates.
+The median machine lost 5 to 8% of its time, and the worst 41 to 61%.
+
+| | Late ticks | Final: median, p99 | Answers, p99 | An input is missing, at worst | Guards missed |
+|---|---|---|---|---|---|
+| [Clocks apart](../benchmarks/runs/shared-machines/w1-peak-clocks-apart-5032a608.json) | 41 | 337, 375 | 55 | 203 | 6 |
+| [The same, with Reno for BBR](../benchmarks/runs/shared-machines/w2-peak-reno-clocks-apart-5032a608.json) | 22 | 335, 373 | 51 | 126 | 8 |
+| [The same as the first, with the probe](../benchmarks/runs/shared-machines/w3-peak-probed-clocks-apart-5032a608.json) | 123 | 344, 406 | 62 | 166 | 8 |
+| [Reno](../benchmarks/runs/shared-machines/w4-peak-reno-5032a608.json) | 8 | 337, 375 | 52 | 162 | 4 |
+| [As built](../benchmarks/runs/shared-machines/w5-peak-5032a608.json) | 92 | 336, 396 | 54 | 266 | 8 |
+| [Reno, and gates in real time](../benchmarks/runs/shared-machines/w6-peak-reno-real-time-5032a608.json) | 18 | 345, 395 | 58 | 307 | 5 |
+
+- **The machines came with clocks up to 150 ms apart,** and the check then blamed the venue for 208,214 inputs accepted after their window. We set the clocks for the last three runs, and began a seventh that we stopped to do so. Such a run is now void.
+- **BBR was our first guess for the connections that stand still.** Runs with Reno had fewer late ticks, but 2,000 sampled connections showed no small window and no slow pacing. The larger cause was the receive window.
+- **The log's tail is its syncs.** In one run a replica waited over 20 ms for a sync in 186 tenths of a second, for a round trip in 44, and for its own thread in 33.
+- **The worst second for answers has a change of a shard's leader in it.** We first blamed the 2,000 who rejoin at 53 s, as two runs had it there.
+- **Every run loses about 1% of the farthest band's inputs** in the first two seconds of the sudden lag.
+- Real-time priority again showed no gain.
+
+## The twenty-fourth question
+
+Gates, shards and owners now have twins, each tuned in virtual time or on a small crowd, and each adds packets. Is a full house on time with them, and what is missed first? Do fewer, larger gates meet fewer stalls?
+One computer has neither the tunnels nor room for the crowd. The set is like the last.

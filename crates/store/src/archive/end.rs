@@ -56,7 +56,7 @@ impl Traces {
     pub fn of(history: &History) -> Result<Traces, HistoryError> {
         Ok(Traces {
             doubles: history.doubled()?,
-            notes: history.end_notes()?,
+            notes: history.end_notes_of_its_line()?,
             checkpoints: history.checkpoints()?,
         })
     }

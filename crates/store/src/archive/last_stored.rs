@@ -31,6 +31,9 @@ pub(super) struct EndNote {
     pub world: WorldId,
     pub generation: u32,
     pub segment: Tick,
+    /// The branch that holds it. Earlier releases did not say.
+    #[serde(default)]
+    pub branch: Option<BranchId>,
     /// How many archives keep a copy of their own, or 1 if they share the store.
     #[serde(default)]
     pub copies: usize,
@@ -50,8 +53,18 @@ pub(super) struct EndNote {
 
 impl EndNote {
     fn of(&Lineage { world, generation, .. }: &Lineage, copies: usize) -> EndNote {
-        let (archive, places, awaits_all, epoch) = Default::default();
-        EndNote { world, generation, segment: Tick::OPENING, copies, archive, places, awaits_all, epoch }
+        let (branch, archive, places, awaits_all, epoch) = Default::default();
+        EndNote {
+            world,
+            generation,
+            segment: Tick::OPENING,
+            branch,
+            copies,
+            archive,
+            places,
+            awaits_all,
+            epoch,
+        }
     }
 
     fn on_disk(path: &Path) -> Option<EndNote> {
@@ -109,7 +122,9 @@ impl LastStored {
     /// For a segment that is in the store. History is whole without the notes, so a failure holds nothing up.
     pub fn note(&self, history: &History, ours: &Lineage, segment: Tick) {
         let (archive, places) = (Some(self.archive.to_string()), self.places.clone());
-        let note = EndNote { segment, archive, places, epoch: self.epoch, ..EndNote::of(ours, self.copies) };
+        let branch = history.line().ok().map(|line| line.holder_of(segment));
+        let note =
+            EndNote { segment, branch, archive, places, epoch: self.epoch, ..EndNote::of(ours, self.copies) };
         if let Err(error) = history.put_note(&note) {
             tracing::debug!(%error, "cannot note in the store where it ends");
         }
@@ -132,6 +147,19 @@ impl History {
         let mut notes = self.witnesses.clone();
         for copy in self.copies() {
             notes.extend(copy.end_note(copy.line()?.tip())?);
+        }
+        Ok(notes)
+    }
+
+    /// The same, but for those of another branch of this store. A branch that the store has lost may have been the real one.
+    pub(super) fn end_notes_of_its_line(&self) -> Result<Vec<EndNote>, HistoryError> {
+        let (mut notes, line) = (self.end_notes()?, self.line()?);
+        let elsewhere = |note: &EndNote| note.branch.filter(|&it| it != line.holder_of(note.segment));
+        if notes.iter().any(|note| elsewhere(note).is_some()) {
+            let tree = self.tree()?;
+            notes.retain(|note| {
+                elsewhere(note).is_none_or(|it| it != BranchId::ROOT && tree.branch(it).is_none())
+            });
         }
         Ok(notes)
     }

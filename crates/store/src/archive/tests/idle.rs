@@ -749,6 +749,33 @@ fn either_note_of_the_end_shows_that_a_store_has_lost_its_last_segment_and_its_d
 }
 
 #[test]
+fn an_archives_note_of_a_longer_branch_shows_a_loss_only_if_the_store_has_lost_that_branch() {
+    let (mut first, mut unforked, disk) = (Hall::open(), Hall::open(), tempfile::tempdir().unwrap());
+    for hall in [&mut first, &mut unforked] {
+        hall.stand_empty(3000);
+        hall.have_a_visit().unwrap();
+    }
+    let mut hall = first.rolled_back_to(3000);
+    let size = quayside_host::config::Size::for_this_computer(2, 10);
+    let config = quayside_host::Config::new(disk.path().join("cluster.toml"), size.layout());
+    let (archive, folder) = (config.layout.archives().next().unwrap(), disk.path().join("archive-0"));
+    fs::create_dir(&folder).unwrap();
+    hall.uploader = Uploader::new(Sharing::Shared, "test").on_disk(&config, archive, &folder);
+    hall.stand_empty(600);
+    (0..2).for_each(|_| hall.have_a_visit().unwrap());
+    assert!(
+        hall.uploader.own_line() != Some(&Default::default()) && hall.head.stored() > unforked.head.stored()
+    );
+
+    let shortfall_of_root =
+        |hall: &Hall| hall.history.along(&Default::default()).witnessed_by(disk.path()).shortfall().unwrap();
+    assert_eq!(shortfall_of_root(&hall), None);
+    assert!(
+        shortfall_of_root(&unforked).is_some_and(|it| it.is_a_loss() && it.reached == hall.head.stored())
+    );
+}
+
+#[test]
 fn a_double_shows_that_a_store_has_lost_its_last_segment() {
     let mut hall = Hall::open();
     hall.have_a_visit().unwrap();

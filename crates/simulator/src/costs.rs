@@ -13,6 +13,8 @@ pub struct Costs {
     pub from: Duration,
     /// To a gate, for each packet that it sends a player. It does nothing else meanwhile.
     pub packet: Duration,
+    /// And for each that it reads.
+    pub read: Duration,
     /// Each gate has one frontend, which is told how long its packets took and so keeps its turns short, as in a real shell.
     pub is_sliced: bool,
     /// The first gate takes this much longer for each.
@@ -34,6 +36,8 @@ pub struct Account {
     pub last_pass: Duration,
     /// A gate has no turn before this.
     pub busy_until: Duration,
+    /// Packets that a gate has read in this turn.
+    pub read: u32,
     /// When a gate was last told how busy it is, and what it had used by then.
     told: (Duration, Duration),
 }

@@ -74,7 +74,7 @@ const _: () = {
 
 /// From the tick's start. A gate that keeps up has sent it by [`FINAL_WITHIN`], and the limit at a player is 500 ms.
 pub const SENT_BY: Duration = FINAL_WITHIN.saturating_add(Duration::from_millis(30));
-/// A partner sends a tick that a gate has in hand only if that has not said by now that it has sent it. A round may begin just before [`SENT_BY`].
+/// A partner sends a tick that a gate has had a round with only if that has not said by now that it has sent it. A round may begin just before [`SENT_BY`].
 pub const COVERED_BY: Duration = SENT_BY.saturating_add(Duration::from_millis(25));
 /// A gate's heartbeats to its partners come with each tick, and this often while there are none.
 pub const GATE_HEARTBEAT_EVERY: Duration = Duration::from_millis(45);

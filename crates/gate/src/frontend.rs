@@ -46,7 +46,6 @@ pub struct Frontend {
     sweeps: u64,
     /// As of the last sweep.
     silent: u32,
-    busy_percent: u8,
 }
 
 impl Frontend {
@@ -65,7 +64,6 @@ impl Frontend {
             next_sweep: Time::default(),
             sweeps: 0,
             silent: 0,
-            busy_percent: 0,
         }
     }
 
@@ -446,6 +444,7 @@ impl Frontend {
         (self.next_sweep, self.sweeps) = (now + SWEEP_EVERY, self.sweeps + 1);
         self.connections.sweep(self.context.now);
         self.sessions.sweep(&self.context, &mut self.connections);
+        self.egress.sweep(now, &mut self.connections.players);
         let own =
             self.connections.players.iter_mut().filter(|it| !it.is_covered_only() && !it.is_spectator());
         self.silent = own.filter(|it| now.since(it.heard.arrived()) > LAPSE_AFTER).count() as u32;
@@ -525,10 +524,9 @@ impl Frontend {
             players,
             silent: self.silent,
             sent,
-            in_hand: self.egress.in_hand(),
             offered: self.egress.offered(),
-            busy_percent: self.egress.at_full_pace(self.busy_percent),
-            is_short_of_time: self.egress.is_short_of_time(),
+            busy_percent: self.egress.busy_percent_at_full_pace(),
+            spare: self.egress.spare(),
             overloaded: self.egress.is_overloaded(),
             lag: lag.recent(),
             timeliness: lag.timeliness(),
@@ -549,6 +547,6 @@ impl Frontend {
 
     /// How much of the time its thread has lately had no rest.
     pub fn note_busy(&mut self, percent: u8) {
-        self.busy_percent = percent;
+        self.egress.note_busy(percent);
     }
 }

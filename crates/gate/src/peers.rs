@@ -1,11 +1,7 @@
 //! A gate and the other gates that it has players in common with: heartbeats, and when to step in.
 //!
 //! Each player has a second connection, to a *partner* of their gate. The player cannot be the one to ask it for
-//! help, as that costs a round trip. So the partner decides, one final tick at a time, and *covers* a tick if
-//!
-//! - the player's gate has not said that it heard of the tick, [`HEARD_WITHIN`] after the partner did, or sooner near the deadline; or
-//! - it has not said that each of its threads has the tick in hand, [`IN_HAND_WITHIN`] after the partner heard of it; or
-//! - it has not said that it sent the tick even to those who save ticks up, by [`COVERED_BY`].
+//! help, as that costs a round trip. So the partner [decides](crate::twin), one final tick at a time.
 //!
 //! A wrong guess does no wrong: final state is the same from any gate, and a gate leaves room under the player's ceiling whenever
 //! it has not just heard that its partner is quiet. But it costs a packet for each player, and that room. See `journal/needless-cover.md`.
@@ -21,22 +17,16 @@ use quayside_cluster::protocol::message::{GateHeartbeat, Partners, Relief};
 use quayside_cluster::timeouts::{
     COVERED_BY, GATE_HEARTBEAT_EVERY, LAG_BELIEVED_FOR, LOST_AFTER, MOST_LAG, QUIET_FOR,
 };
-use quayside_wire::{FINAL_WITHIN, Schedule, TICK, Time};
+use quayside_wire::{Schedule, TICK, Time};
 use quayside_world::Tick;
 
 use super::Out;
+use super::spare::Spare;
+use super::twin::{Budget, Cover, Steps, Twin};
 
-/// Ticks are announced about 330 ms after they start. Stepping in must come well before 400, so that a
-/// gate which wakes up later than that is never the first to send the tick (P4).
-const HEARD_WITHIN: Duration = Duration::from_millis(25);
-/// Time to hear of a tick, to index it, and to say so with the next. A thread that takes longer has stalled. A tick that is announced late is
-/// not any gate's fault, and each gets this long to send it too.
-const IN_HAND_WITHIN: Duration = Duration::from_millis(70);
 /// From one busy gate to another.
 const A_HEARTBEATS_WAY: Duration = Duration::from_millis(15);
-/// It says that it is covering until it has not for this long, by when its players' buckets have filled again.
-const COVERING_FOR: Duration = Duration::from_millis(100);
-/// Or one that is this far behind with final ticks.
+/// A gate that is this far behind with final ticks is no fit partner.
 const MOST_TICKS_BEHIND: u64 = 36;
 /// Players take a while to leave a partner, which meanwhile must not take silence for a stall.
 const PARTING: Duration = Duration::from_secs(10);
@@ -55,7 +45,11 @@ const RECENT_TICKS: usize = 12;
 
 /// What frontends know of the other gates.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct PeerTable(Arc<[PeerState]>);
+pub struct PeerTable {
+    peers: Arc<[PeerState]>,
+    /// There is more to cover than in the last.
+    pub steps_in: bool,
+}
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct PeerState {
@@ -70,13 +64,12 @@ pub struct PeerState {
     pub heard: Tick,
     /// Its own players have been sent every final tick up to this one.
     pub sent: Tick,
-    /// The ticks that we are to send to its players, and those that it has sent to ours.
-    pub we_cover: Option<RangeInclusive<Tick>>,
+    /// What we are to send to its players, by their [budgets](crate::twin::Budget).
+    pub we_cover: [Cover; 2],
+    /// The ticks that it has sent to all of ours.
     pub it_covered: Option<RangeInclusive<Tick>>,
-    /// Until then it is known to be sending our players nothing.
-    pub quiet_until: Time,
-    /// Until then we tell it that we are covering, so it leaves us room in its players' traffic.
-    pub covering_until: Time,
+    /// Until then it is known to be sending our players nothing, by their budgets.
+    pub quiet_until: [Time; 2],
     /// It has told of no tick sent for a while, but not for so long that its players would have left it if that were true.
     /// It may be covered for long after.
     pub stands_still: bool,
@@ -101,11 +94,11 @@ impl PeerState {
 impl PeerTable {
     #[inline]
     pub fn get(&self, gate: GateId) -> Option<&PeerState> {
-        self.0.iter().find(|peer| peer.gate == gate)
+        self.peers.iter().find(|peer| peer.gate == gate)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &PeerState> + Clone {
-        self.0.iter()
+        self.peers.iter()
     }
 }
 
@@ -117,8 +110,7 @@ struct Peer {
     /// Until when it may be given our players, and until when it is believed to be fit for them.
     wanted_until: Time,
     fit_until: Time,
-    we_cover: Option<RangeInclusive<Tick>>,
-    covering_until: Time,
+    twin: Twin,
     /// The last tick that it said it had sent, and when we first covered for it after that.
     claimed: Tick,
     stuck_since: Option<Time>,
@@ -134,26 +126,15 @@ struct Peer {
 /// How the gate itself is doing.
 #[derive(Clone, Copy, Debug)]
 pub struct Own<'a> {
-    /// All of its threads are.
-    pub is_short_of_time: bool,
+    pub spare: Spare,
     pub sent: Tick,
-    /// By its slowest thread.
-    pub in_hand: Tick,
-    /// By its quickest.
+    /// By its slowest thread, and by its quickest.
     pub offered: Tick,
+    pub foremost: Tick,
     pub overloaded: bool,
     pub lag: Duration,
-    pub has_room: bool,
     /// None while it is leaving.
     pub address: Option<&'a str>,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Final {
-    tick: Tick,
-    /// No partner has heard of it sooner.
-    announced: Time,
-    heard: Time,
 }
 
 #[derive(Debug, Default)]
@@ -162,10 +143,10 @@ pub struct Peers {
     regulars: Vec<GateId>,
     full: Vec<GateId>,
     first_heard: Option<Tick>,
-    recent: VecDeque<Final>,
+    recent: VecDeque<Steps>,
     /// What the last heartbeats said had been heard and sent, and when they left.
     told: (Tick, Tick, Time),
-    told_in_hand: Tick,
+    told_offered: Tick,
     /// When a partner would step in for lack of news that there is.
     news_due: Option<Time>,
     /// Players may lack some of the ticks after this one. Until then, heartbeats tell of no progress.
@@ -176,11 +157,11 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn hear_final(&mut self, now: Time, tick: Tick, announced: Time) {
+    pub fn hear_final(&mut self, now: Time, tick: Tick) {
         if tick > self.heard() {
             self.first_heard.get_or_insert(tick);
             self.recent.drain(..self.recent.len().saturating_sub(RECENT_TICKS - 1));
-            self.recent.push_back(Final { tick, announced: announced.min(now), heard: now });
+            self.recent.push_back(Steps { tick, heard: now, offered: None });
         }
     }
 
@@ -194,7 +175,8 @@ impl Peers {
         let peer = self.peers.entry(from).or_default();
         let has_gone_on = heartbeat.sent > std::mem::replace(&mut peer.claimed, heartbeat.sent);
         peer.claimed_heard = peer.claimed_heard.max(heartbeat.heard);
-        let is_sending = heartbeat.offered > std::mem::replace(&mut peer.claimed_offered, heartbeat.offered);
+        let is_sending =
+            heartbeat.foremost > std::mem::replace(&mut peer.claimed_offered, heartbeat.foremost);
         peer.went_on = if has_gone_on || is_sending { now } else { peer.went_on };
         let was_stuck =
             peer.stuck_since.take_if(|_| has_gone_on).is_some_and(|it| now >= it + PLAYERS_WAIT_FOR);
@@ -205,7 +187,8 @@ impl Peers {
         if now < peer.has_orphans_until {
             (heartbeat.heard, heartbeat.sent) = (peer.last.heard, peer.last.sent);
         }
-        let is_overtaken = (heartbeat.heard, heartbeat.sent) < (peer.last.heard, peer.last.sent);
+        let progress = |it: &GateHeartbeat| (it.heard, it.sent, it.offered);
+        let is_overtaken = progress(&heartbeat) < progress(&peer.last);
         if is_overtaken && peer.heard.is_some_and(|heard| now < heard + QUIET_FOR) {
             return;
         }
@@ -213,6 +196,7 @@ impl Peers {
             peer.address = heartbeat.address.as_deref().map(Arc::from);
         }
         peer.fit_until = if is_in_touch { now + LOST_AFTER } else { now };
+        peer.twin.hear(now, [&peer.last, &heartbeat], &self.recent);
         (peer.last, peer.heard) = (heartbeat, Some(now));
     }
 
@@ -238,37 +222,41 @@ impl Peers {
     pub fn wake(&mut self, now: Time, schedule: Schedule, mut own: Own, out: &mut Out) -> Option<PeerTable> {
         self.torn.take_if(|(_, until)| now >= *until);
         own.sent = self.torn.map_or(own.sent, |(whole, _)| own.sent.min(whole));
-        own.in_hand = self.torn.map_or(own.in_hand, |(whole, _)| own.in_hand.min(whole));
+        own.offered = self.torn.map_or(own.offered, |(whole, _)| own.offered.min(whole));
+        let offered = self.recent.iter_mut().filter(|it| it.tick <= own.foremost);
+        offered.for_each(|it| _ = it.offered.get_or_insert(now));
         self.regulars
             .iter()
             .for_each(|&gate| self.peers.entry(gate).or_default().wanted_until = now + PARTING);
         let is_alive = |peer: &Peer| peer.heard.is_some_and(|heard| now < heard + PARTING);
         self.peers.retain(|_, peer| is_alive(peer) || now < peer.wanted_until + PARTING);
 
-        let (heard, mut stepped_in) = (self.torn.map_or(self.heard(), |_| self.told.0), false);
+        let heard = self.torn.map_or(self.heard(), |_| self.told.0);
+        let (mut has_begun, mut steps_in) = (false, false);
         self.next_cover = None;
         for peer in self.peers.values_mut().filter(|peer| peer.heard.is_some()) {
-            let was_covering = now < peer.covering_until;
-            let next = peer.cover(now, schedule, &self.recent, own.overloaded || own.is_short_of_time);
+            let (before, was_covering) = (peer.twin.covers.clone(), peer.is_covering(now));
+            let next = peer.twin.wake(now, schedule, &peer.last, &self.recent, own.spare);
             self.next_cover = self.next_cover.into_iter().chain(next).min();
-            stepped_in |= !was_covering && now < peer.covering_until;
+            if peer.twin.covers != before {
+                peer.stuck_since.get_or_insert(now);
+                steps_in = true;
+                has_begun |= peer.is_covering(now) != was_covering;
+            }
         }
         let (told_heard, told_sent, told_at) = self.told;
         if told_at > Time::default() && now >= told_at + PLAYERS_WAIT_FOR {
             self.judges_from = now + HEARD_AGAIN_WITHIN;
         }
-        // Progress is told with the next tick that is heard of, unless a partner might step in before then.
-        let untold =
-            |told: Tick, latest: Tick| self.recent.iter().find(|it| told < it.tick && it.tick <= latest);
-        let in_hand_due = untold(self.told_in_hand, own.in_hand).map(|it| it.announced + IN_HAND_WITHIN);
-        let sent_due = untold(told_sent, own.sent).map(|it| schedule.start_of(it.tick) + COVERED_BY);
-        self.news_due = in_hand_due.into_iter().chain(sent_due).min().map(|due| due - A_HEARTBEATS_WAY);
-        if stepped_in
-            || heard != told_heard
+        // Steps are told at once. What has been sent is told with those, unless a partner might step in before then.
+        let untold = self.recent.iter().find(|it| told_sent < it.tick && it.tick <= own.sent);
+        self.news_due = untold.map(|it| schedule.start_of(it.tick) + COVERED_BY - A_HEARTBEATS_WAY);
+        if has_begun
+            || (heard, own.offered) != (told_heard, self.told_offered)
             || self.news_due.is_some_and(|due| now >= due)
             || now >= told_at + GATE_HEARTBEAT_EVERY
         {
-            (self.told, self.told_in_hand, self.news_due) = ((heard, own.sent, now), own.in_hand, None);
+            (self.told, self.told_offered, self.news_due) = ((heard, own.sent, now), own.offered, None);
             for (&gate, peer) in &self.peers {
                 peer.heartbeat(now, (self.first_heard, heard), own)
                     .into_iter()
@@ -283,7 +271,7 @@ impl Peers {
         if states.clone().eq(self.table.iter().cloned()) {
             return None;
         }
-        self.table = PeerTable(states.collect());
+        self.table = PeerTable { peers: states.collect(), steps_in };
         Some(self.table.clone())
     }
 
@@ -301,40 +289,8 @@ impl Peers {
 }
 
 impl Peer {
-    /// Takes on each tick that is overdue at this peer, and returns when the next will be. A gate that is short of time
-    /// steps in only for one that seems to have stopped: if all are slow, more frames would make each slower.
-    fn cover(
-        &mut self,
-        now: Time,
-        schedule: Schedule,
-        recent: &VecDeque<Final>,
-        is_short_of_time: bool,
-    ) -> Option<Time> {
-        let covered = self.we_cover.clone().filter(|run| *run.end() >= self.last.sent);
-        let done = covered.as_ref().map_or(self.last.sent, |run| *run.end());
-        let deadlines =
-            recent.iter().filter(|it| it.tick > done).filter_map(|&Final { tick, heard, .. }| {
-                let unsent = || match self.last.in_hand < tick {
-                    true => heard + IN_HAND_WITHIN,
-                    false => (schedule.start_of(tick) + COVERED_BY).max(heard + IN_HAND_WITHIN),
-                };
-                // Half of the time that is left is for sending. Once the tick is late whoever sends it, there is no hurry.
-                let left =
-                    Some((schedule.start_of(tick) + FINAL_WITHIN).since(heard)).filter(|it| !it.is_zero());
-                let patience = if is_short_of_time { IN_HAND_WITHIN } else { HEARD_WITHIN };
-                let unheard = heard + left.map_or(patience, |left| patience.min(left / 2));
-                let due =
-                    if self.last.heard < tick { Some(unheard) } else { (!is_short_of_time).then(unsent) };
-                Some((tick, due?))
-            });
-        let overdue = deadlines.clone().filter(|&(_, due)| due <= now).map(|(tick, _)| tick).max();
-        let next = deadlines.filter(|&(tick, _)| Some(tick) > overdue).map(|(_, due)| due).min();
-        if let Some(last) = overdue {
-            self.we_cover = Some(covered.map_or(done.next(), |run| *run.start())..=last);
-            self.covering_until = now + COVERING_FOR;
-            self.stuck_since.get_or_insert(now);
-        }
-        next
+    fn is_covering(&self, now: Time) -> [bool; 2] {
+        self.twin.covers.each_ref().map(|cover| now < cover.until)
     }
 
     fn heartbeat(
@@ -349,20 +305,21 @@ impl Peer {
             first_heard,
             heard,
             sent: own.sent,
-            in_hand: own.in_hand,
             offered: own.offered,
-            covered: self.we_cover.clone(),
-            is_covering: now < self.covering_until,
+            foremost: own.foremost,
+            covered: self.twin.covers[Budget::Tight as usize].run.clone(),
+            is_covering: self.is_covering(now),
             // However soon it has each tick, it has no time to send it.
             lag: if own.overloaded { MOST_LAG } else { own.lag },
-            has_room: own.has_room,
+            has_room: own.spare >= Spare::Enough,
             wants_reply,
             address: own.address.filter(|_| is_heard).map(str::to_owned),
         })
     }
 
     fn state(&self, now: Time, gate: GateId, is_regular: bool) -> PeerState {
-        let quiet_from = self.heard.filter(|_| !self.last.is_covering);
+        let quiet_until =
+            |is_covering: bool| self.heard.filter(|_| !is_covering).map(|heard| heard + QUIET_FOR);
         PeerState {
             gate,
             address: self.address.clone().filter(|_| now < self.fit_until.min(self.wanted_until)),
@@ -370,10 +327,9 @@ impl Peer {
             life: self.last.first_heard,
             heard: self.claimed_heard,
             sent: self.last.sent,
-            we_cover: self.we_cover.clone(),
+            we_cover: self.twin.covers.clone(),
             it_covered: self.last.covered.clone(),
-            quiet_until: quiet_from.map_or(Time::default(), |heard| heard + QUIET_FOR),
-            covering_until: self.covering_until,
+            quiet_until: self.last.is_covering.map(|it| quiet_until(it).unwrap_or_default()),
             stands_still: (self.went_on + STILL_AFTER..self.went_on + ORPHANS_MOVE_WITHIN).contains(&now),
             lag: self
                 .heard

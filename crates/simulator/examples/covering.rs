@@ -45,10 +45,9 @@ fn main() {
             BTreeSet::from_iter(at_a_player.chain(received.heard_late.iter().map(|it| it.0))).len() as u64
         };
         println!(
-            "| {} | {} of {} | {}, {} | {}, {}, {} | {:.2} | {:.1} | {:.1} | {} | {} |",
+            "| {} | {} | {}, {} | {}, {}, {} | {:.2} | {:.1} | {:.1} | {} | {} |",
             weather.0,
             sum(&late),
-            sum(&|it| it.passages.len() as u64),
             mean(|it| it.received.finalities[0]).as_millis(),
             mean(|it| it.received.finalities[1]).as_millis(),
             mean(|it| it.received.ages[0]).as_millis(),

@@ -2,6 +2,7 @@
 //! does not wait for this gate's own next round.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use quayside_cluster::protocol::address::GateId;
 use quayside_wire::{TICK, Time};
@@ -9,6 +10,10 @@ use quayside_world::Tick;
 
 use crate::peers::PeerTable;
 use crate::players::{Duty, Player};
+use crate::twin::Budget;
+
+/// By gate and [`Budget`].
+type Unfinished = BTreeMap<(GateId, usize), Tick>;
 
 /// A pass through all players, a slice at a time.
 #[derive(Debug, Default)]
@@ -23,7 +28,7 @@ pub struct CoverPass {
     pub has_orphans: bool,
     /// Where each gate's run began that the next replaced before a pass had finished it, as when this thread has stalled.
     /// That gate takes it to have been sent.
-    unfinished: BTreeMap<GateId, Tick>,
+    unfinished: Unfinished,
     /// As it was when no pass was last due.
     finished: PeerTable,
 }
@@ -34,23 +39,26 @@ impl CoverPass {
             self.unfinished.clear();
             self.finished = old.clone();
         }
-        for peer in old.iter() {
-            if let (Some(run), Some(next)) =
-                (&peer.we_cover, new.get(peer.gate).and_then(|it| it.we_cover.as_ref()))
+        for (peer, budget) in old.iter().flat_map(|peer| Budget::ALL.map(|budget| (peer, budget))) {
+            let [run, next, finished] = [old, new, &self.finished].map(|it| run_of(it, peer.gate, budget));
+            if let (Some(run), Some(next)) = (run, next)
                 && run.start() < next.start()
-                && Some(run) != self.finished.get(peer.gate).and_then(|it| it.we_cover.as_ref())
+                && Some(run) != finished
             {
-                self.unfinished.entry(peer.gate).or_insert(*run.start());
+                self.unfinished.entry((peer.gate, budget as usize)).or_insert(*run.start());
             }
         }
-        self.is_due |=
-            new.iter().any(|peer| peer.we_cover != old.get(peer.gate).and_then(|it| it.we_cover.clone()));
+        self.is_due |= new.steps_in;
         self.is_due |= old.iter().any(|peer| peer.life != new.get(peer.gate).and_then(|it| it.life));
     }
 
     /// A tick may be indexed only after it was found to be overdue.
     pub fn note_final(&mut self, tick: Tick, peers: &PeerTable) {
-        self.is_due |= peers.iter().any(|peer| peer.we_cover.as_ref().is_some_and(|run| run.contains(&tick)));
+        self.is_due |= peers
+            .iter()
+            .flat_map(|peer| &peer.we_cover)
+            .flat_map(|it| &it.run)
+            .any(|run| run.contains(&tick));
         self.is_due |= std::mem::take(&mut self.has_orphans);
     }
 
@@ -68,7 +76,7 @@ impl CoverPass {
         now: Time,
         slots: usize,
         most: usize,
-        mut serve: impl FnMut(usize, &BTreeMap<GateId, Tick>) -> Option<Time>,
+        mut serve: impl FnMut(usize, &Unfinished) -> Option<Time>,
     ) {
         self.is_due |= self.again_at.take_if(|at| *at <= now).is_some();
         let Some(first) = self.next_slot.or_else(|| std::mem::take(&mut self.is_due).then_some(0)) else {
@@ -81,6 +89,10 @@ impl CoverPass {
         };
         self.next_slot = (first..slots).filter(was_owed).nth(most - 1).map(|last| last + 1);
     }
+}
+
+fn run_of(peers: &PeerTable, gate: GateId, budget: Budget) -> Option<&RangeInclusive<Tick>> {
+    peers.get(gate)?.we_cover[budget as usize].run.as_ref()
 }
 
 /// What a partner adds to its frames while the player's own gate seems to be sending nothing at all.
@@ -104,26 +116,24 @@ pub fn extras(player: &Player, peers: &PeerTable) -> Extras {
 pub fn lease(player: &Player, now: Time, peers: &PeerTable) -> Time {
     match *player.duty {
         Duty::Cover(gate) if !player.cold.orphanhood.holds() => {
-            peers.get(gate).map_or(now, |peer| peer.covering_until)
+            peers.get(gate).map_or(now, |peer| peer.we_cover[player.traffic.for_cover() as usize].until)
         }
         _ => now + 3 * TICK,
     }
 }
 
 /// Points the player at the first tick that they are to be covered for, and returns the last.
-pub fn aim(
-    player: &mut Player,
-    peers: &PeerTable,
-    unfinished: &BTreeMap<GateId, Tick>,
-    newest: Tick,
-) -> Option<Tick> {
+pub fn aim(player: &mut Player, peers: &PeerTable, unfinished: &Unfinished, newest: Tick) -> Option<Tick> {
     let Duty::Cover(gate) = *player.duty else { return None };
     player.cold.orphanhood.review(peers.get(gate), player.heard.arrived());
     let run = match player.cold.orphanhood.since {
         Some(since) => since..=newest,
         None => {
-            let run = peers.get(gate)?.we_cover.as_ref()?;
-            *unfinished.get(&gate).unwrap_or(run.start())..=*run.end()
+            // A client leaves a gate whose partner sends the first frame, so no mere delay may bring a newcomer one.
+            let budget =
+                if newest < player.answers.since { Budget::Tight } else { player.traffic.for_cover() };
+            let run = run_of(peers, gate, budget)?;
+            *unfinished.get(&(gate, budget as usize)).unwrap_or(run.start())..=*run.end()
         }
     };
     let next = player.sight.next_final.unwrap_or_default();

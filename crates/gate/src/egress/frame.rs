@@ -100,6 +100,12 @@ impl FrameBuilder {
     /// The least that a frame with the nearest is worth making for.
     pub const LEAST_BYTES: usize = NEAREST_BYTES;
 
+    /// About what a partner's frame takes, with the nearest in provisional state and in so many final `ticks`.
+    pub fn bytes_with_own(ticks: usize, player: &Player) -> usize {
+        let scenes = NEAREST_BYTES + NEAREST_BYTES / 2 * (1 + ticks) - ANSWER_BYTES;
+        scenes + 3 * player.answers.count_owed() + player.outlet.carrier.overhead()
+    }
+
     /// What so many performers add to each frame.
     fn performers_bytes(performers: usize) -> usize {
         performers.div_ceil(FOLLOWED_EVERY) * FOLLOWED_VIEW_BYTES + performers.min(1) * SCENE_HEAD_BYTES

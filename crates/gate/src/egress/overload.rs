@@ -5,7 +5,10 @@
 
 use std::time::Duration;
 
+use quayside_cluster::protocol::message::Load;
 use quayside_wire::{TICK, Time};
+
+use crate::spare::Spare;
 
 const SLOW: Duration = Duration::from_millis(37);
 /// So many more slow rounds than timely ones are overload, and not a hiccup.
@@ -23,6 +26,8 @@ pub struct OverloadDetector {
     slow: u32,
     calm: u32,
     overloaded: bool,
+    /// How much of the time the thread has lately had no rest.
+    pub busy_percent: u8,
 }
 
 /// What a round has cost so far. A host that takes the core away stretches one turn, which says nothing of whether there is
@@ -71,16 +76,10 @@ impl RoundCost {
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
     round: Duration,
-    /// Of the last two rounds, and the one that is under way.
-    longest: Duration,
     overloaded: bool,
 }
 
 impl Pace {
-    pub fn has_time_to_spare(self) -> bool {
-        self.longest < TICK / 3
-    }
-
     /// Not even one packet for each player fits in a tick.
     pub fn is_slow(self) -> bool {
         self.round > SLOW
@@ -107,21 +106,26 @@ impl OverloadDetector {
     /// so a single pause changes nothing.
     pub fn pace(&self, so_far: Duration) -> Pace {
         let [one, other] = self.last_rounds;
-        Pace {
-            round: so_far.clamp(one.min(other), one.max(other)),
-            longest: so_far.max(one).max(other),
-            overloaded: self.overloaded,
+        Pace { round: so_far.clamp(one.min(other), one.max(other)), overloaded: self.overloaded }
+    }
+
+    /// It also goes by what the round under way is `projected` to take. By the time that a whole round has shown a thread to be
+    /// slow, whatever else it has sent meanwhile has made final ticks late.
+    pub fn spare(&self, projected: Option<Duration>) -> Spare {
+        let [before, last] = self.last_rounds;
+        let round = projected.unwrap_or(last);
+        match round.max(last) {
+            _ if round > TOO_SLOW_FOR_LONE_ANSWERS => Spare::Nothing,
+            longer if longer > SLOW || self.overloaded => Spare::Hardly,
+            _ if self.at_full_pace() > Load::ROOM_UP_TO => Spare::Little,
+            longer if longer.max(before) >= TICK / 3 => Spare::Enough,
+            _ => Spare::Plenty,
         }
     }
 
-    /// These two go by what the round under way is `projected` to take, or the last one took. By the time that a whole round has
-    /// shown a thread to be slow, whatever else it has sent meanwhile has made final ticks late.
-    pub fn allows_lone_answers(&self, projected: Option<Duration>) -> bool {
-        projected.unwrap_or(self.last_rounds[1]) <= TOO_SLOW_FOR_LONE_ANSWERS
-    }
-
-    pub fn is_short_of_time(&self, projected: Option<Duration>) -> bool {
-        self.overloaded || self.last_rounds[1].max(projected.unwrap_or_default()) > SLOW
+    /// How busy the thread would be if it sent a frame in every tick, and not only as many as it has time for.
+    pub fn at_full_pace(&self) -> u8 {
+        (f32::from(self.busy_percent) * self.pace(Duration::ZERO).period().div_duration_f32(TICK)) as u8
     }
 
     pub fn note_round(&mut self, took: Duration) {

@@ -12,6 +12,8 @@ pub struct Rendezvous {
     /// The newest final tick, and how old such ticks have lately been when they came.
     newest: Tick,
     usual_age: Option<Duration>,
+    /// The last that came half a tick later than that.
+    late: Tick,
     /// The round that is waiting, for which final tick, and until when at most.
     held: Option<(Tick, Tick, Time)>,
 }
@@ -19,6 +21,7 @@ pub struct Rendezvous {
 impl Rendezvous {
     pub fn note_final(&mut self, now: Time, tick: Tick, schedule: Schedule) {
         let age = now.since(schedule.start_of(tick)).min(FINAL_WITHIN);
+        self.late = if self.usual_age.is_some_and(|usual| age > usual + TICK / 2) { tick } else { self.late };
         // A stall says little of the next tick.
         let blend = |usual: Duration| (7 * usual + age.min(usual + TICK / 2)) / 8;
         (self.newest, self.usual_age) = (tick, Some(self.usual_age.map_or(age, blend)));
@@ -34,6 +37,11 @@ impl Rendezvous {
         let (held, ..) = self.held.take_if(|(_, awaited, until)| self.newest >= *awaited || now >= *until)?;
         // The next view may have come meanwhile, and nobody is to skip a tick for that. After a stall the newest is wanted.
         Some(if round == held.next() { held } else { round })
+    }
+
+    /// If a final tick has come late since this one: the age from which such ticks wait for no round.
+    pub fn hurry_from(&self, last_offered: Tick) -> Option<Duration> {
+        self.usual_age.filter(|_| self.late > last_offered).map(|usual| usual + TICK)
     }
 
     pub fn next_wake(&self) -> Option<Time> {

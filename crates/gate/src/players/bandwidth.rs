@@ -15,6 +15,8 @@ use std::time::Duration;
 use quayside_wire::{TICK, Time, Watch};
 use quayside_world::TICKS_PER_SECOND;
 
+use crate::twin::Budget;
+
 /// What the primary's bucket holds on the lowest budget, and on the highest: a full packet and a reply. Other budgets lie on
 /// the line between, as each byte of depth costs one of rate.
 const DEPTH: [usize; 2] = [1_000, 1_500];
@@ -221,6 +223,11 @@ impl BandwidthBudget {
         self.whole_rate() < NARROW + FOR_EVERY_TICK
     }
 
+    #[inline]
+    pub fn for_cover(&self) -> Budget {
+        if self.may_be_short() { Budget::Tight } else { Budget::Ample }
+    }
+
     /// Whether no wait would make more room.
     pub fn is_brimming(&self) -> bool {
         bytes(self.tokens) >= self.depth()
@@ -237,11 +244,11 @@ impl BandwidthBudget {
         bytes(self.tokens)
     }
 
-    /// On final ticks that would be late if they waited any longer. They may borrow what a backup can save up, as it
-    /// hardly ever spends that too in the same second.
+    /// On final ticks that would be late if they waited any longer. On a tight budget they may borrow what a backup can save up, and
+    /// so pass it by that much. No such budget is near the ceiling.
     pub fn room_at_last_call(&mut self, now: Time) -> usize {
         self.fill(now);
-        bytes(self.tokens + self.depths()[1] as i64 * BYTE)
+        bytes(self.tokens + if self.may_be_short() { self.depths()[1] as i64 * BYTE } else { 0 })
     }
 
     /// On cues and look-ups. A backup's bucket may be too small to hold a long cue beside a frame, so a full one keeps nothing back.
@@ -469,6 +476,14 @@ mod tests {
             }
             let (most, budget) = (fullest_second(&sent), bytes_a_second(kbit));
             assert!((budget * 85 / 100..=budget).contains(&most), "seed {seed}: {most} of {budget}");
+        }
+    }
+
+    #[test]
+    fn no_gate_overdraws_the_full_budget_for_a_tick_at_its_last_call() {
+        for share in [Share::Primary, Share::Backup] {
+            let mut gate = BandwidthBudget::new(Time(0), share);
+            assert_eq!(gate.room_at_last_call(Time(0)), gate.room(Time(0)));
         }
     }
 

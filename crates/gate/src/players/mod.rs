@@ -9,6 +9,7 @@ mod crowd;
 pub mod cue_cursor;
 mod followed;
 mod heard;
+mod input_count;
 mod matchmaker;
 mod meter;
 mod orphanhood;

@@ -7,6 +7,7 @@ use quayside_wire::{Down, Partner, PartnerState, Roles, Time};
 use quayside_world::Tick;
 
 use crate::peers::{PeerState, PeerTable};
+use crate::twin::Budget;
 
 /// A name that the client has not confirmed is sent this often, this many rounds apart. A client that knows
 /// nothing of partners never confirms, and one that does asks again with each ping.
@@ -188,14 +189,15 @@ impl Partnership {
 
     /// Until when every other gate that has the player has promised to send them nothing.
     #[inline]
-    pub fn alone_until(&self, now: Time, peers: &PeerTable) -> Time {
+    pub fn alone_until(&self, now: Time, budget: Budget, peers: &PeerTable) -> Time {
         if self.has_another || now < self.has_another_until {
             return Time::default();
         }
         // The player's word that they are dialling it may have been lost.
         let named = self.gate.filter(|_| self.state != Some(PartnerState::Unreachable));
         let former = self.former.map(|(Former::Gate(gate) | Former::Partner(gate))| gate);
-        let promise = |gate| peers.get(gate).map_or(Time::default(), |peer| peer.quiet_until);
+        let promise =
+            |gate| peers.get(gate).map_or(Time::default(), |peer| peer.quiet_until[budget as usize]);
         named.map_or(Time::NEVER, promise).min(former.map_or(Time::NEVER, promise))
     }
 

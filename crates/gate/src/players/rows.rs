@@ -11,6 +11,7 @@ use super::bandwidth::{BandwidthBudget, Share};
 use super::cue_cursor::CueCursor;
 use super::followed::Friends;
 use super::heard::LastHeard;
+use super::input_count::InputCount;
 use super::meter::PlayerMeter;
 use super::orphanhood::Orphanhood;
 use super::partnership::Duty;
@@ -132,6 +133,7 @@ pub struct ColdRow {
     /// The last tick that this partner has undertaken to send.
     pub cover_through: Tick,
     pub orphanhood: Orphanhood,
+    pub input_count: InputCount,
     /// Until then this partner's frames carry all of their answers, as their own gate sends none.
     pub answers_alone_until: Time,
     /// This was their own gate, and only covers until they have a partner.

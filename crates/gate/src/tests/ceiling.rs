@@ -21,8 +21,8 @@ use crate::{Carrier, ConnectionId};
 const BUDGETS_KBIT: [u16; 4] = [300, 190, 140, 100];
 
 /// The players' own gate, and their partner.
-struct Pair {
-    gates: [Rig; 2],
+pub struct Pair {
+    pub gates: [Rig; 2],
     /// Heartbeats from each of them are lost until then.
     unheard_until: [Time; 2],
     heartbeats: usize,
@@ -32,11 +32,17 @@ struct Pair {
     is_greedy: bool,
     /// They say that their inputs go to both gates at once.
     is_hedging: bool,
+    /// To how many of the gates their inputs go.
+    copies: usize,
 }
 
 impl Pair {
+    pub fn new() -> Pair {
+        Pair::with_copies(2)
+    }
+
     /// The players say that they hold none of the whole crowd, so that keys fill every packet.
-    fn new() -> Pair {
+    pub fn with_copies(copies: usize) -> Pair {
         let crowd = Crowd::scattered(1, 1, &[(6_000, [2.0, 2.0, 35.0, 30.0])]);
         let gates = [0, 1].map(|id| Rig::of_gate(GateId(id), crowd.clone(), 2));
         let mut pair = Pair {
@@ -47,6 +53,7 @@ impl Pair {
             inputs: 0,
             is_greedy: false,
             is_hedging: false,
+            copies,
         };
         for (rig, other) in pair.gates.iter_mut().zip([1, 0]) {
             rig.tell(
@@ -76,11 +83,11 @@ impl Pair {
         pair
     }
 
-    fn now(&self) -> Time {
+    pub fn now(&self) -> Time {
         self.gates[0].now
     }
 
-    fn run(&mut self, span: Duration) {
+    pub fn run(&mut self, span: Duration) {
         let end = self.now() + span;
         while self.now() < end {
             let next = Time((self.now().0 + 1).next_multiple_of(1_000));
@@ -104,7 +111,7 @@ impl Pair {
     /// Every input is copied to the partner, as it is while answers are overdue.
     fn act(&mut self) {
         self.inputs += 1;
-        for rig in &mut self.gates {
+        for rig in &mut self.gates[..self.copies] {
             players().for_each(|player| rig.say(player, Seat(0), input(player, self.inputs, rig.tick())));
             players().filter(|_| self.is_hedging).for_each(|player| rig.say(player, Seat(0), Up::Hedged));
             let all = Missed { newest: rig.tick() - 12, lacks: [u64::MAX; 4] };
@@ -135,7 +142,7 @@ impl Pair {
         }
     }
 
-    fn finals(&self, gate: usize, player: u32) -> BTreeSet<Tick> {
+    pub fn finals(&self, gate: usize, player: u32) -> BTreeSet<Tick> {
         self.gates[gate].scenes(player).filter(|it| it.1.is_final()).map(|it| it.1.tick).collect()
     }
 }
@@ -268,7 +275,7 @@ fn asking_for_every_old_tick_passes_no_budget_and_holds_up_no_fresh_tick() {
 }
 
 /// Of the final ticks that the first player has been sent, by whichever gate was first.
-fn oldest_final(pair: &Pair) -> Duration {
+pub fn oldest_final(pair: &Pair) -> Duration {
     let scenes = Vec::from_iter(pair.gates.iter().flat_map(|rig| rig.scenes(1)).filter(|it| it.1.is_final()));
     let ticks = &pair.finals(0, 1) | &pair.finals(1, 1);
     assert_consecutive(&Vec::from_iter(ticks.clone()), 30);
@@ -277,13 +284,13 @@ fn oldest_final(pair: &Pair) -> Duration {
 }
 
 #[test]
-fn a_stalled_thread_is_covered_within_400_ms_though_its_backend_runs() {
+fn a_stalled_thread_is_covered_within_5_ms_though_its_backend_runs() {
     let mut pair = Pair::new();
     for stall_ms in [70, 95, 120, 300] {
         pair.gates[0].starved_until = pair.now() + ms(stall_ms);
         pair.run(ms(610));
     }
-    assert!((ms(370)..ms(400)).contains(&oldest_final(&pair)), "{:?}", oldest_final(&pair));
+    assert!((ms(321)..=ms(325)).contains(&oldest_final(&pair)), "{:?}", oldest_final(&pair));
 }
 
 #[test]
@@ -299,7 +306,7 @@ fn a_thread_that_wakes_does_not_rely_on_a_partner_that_has_only_undertaken_to_co
 
 /// As at a full house on shared machines: a tick is announced at 340 ms, and now and then indexed just too late for the round at 381.
 #[test]
-fn a_tick_that_only_waits_for_its_round_is_not_covered_and_only_a_late_one_takes_a_second_heartbeat() {
+fn a_tick_that_misses_a_round_is_not_covered_on_a_low_budget_and_takes_one_heartbeat_for_each_step() {
     let mut pair = Pair::new();
     for rig in &mut pair.gates {
         (rig.announce_after, rig.predict_after) = (|_| ms(340), |_| ms(48));
@@ -314,12 +321,8 @@ fn a_tick_that_only_waits_for_its_round_is_not_covered_and_only_a_late_one_takes
             SCHEDULE.start_of(tick) + ms(if tick.0 % 4 == 0 { 388 } else { 0 });
         pair.run(ms(if tick.0 % 4 == 0 { 50 } else { 0 }));
     }
-    assert_eq!(pair.finals(1, 1), BTreeSet::new());
-    assert!(
-        oldest_final(&pair) < ms(425) && pair.heartbeats <= 2 * 62 + 15,
-        "{} heartbeats",
-        pair.heartbeats
-    );
+    assert_eq!([2, 3, 4].map(|player| pair.finals(1, player).len()), [0; 3]);
+    assert!(oldest_final(&pair) < ms(425) && pair.heartbeats <= 2 * 2 * 62, "{} heartbeats", pair.heartbeats);
 }
 
 /// P4 goes by when the gate that first sends a tick has heard of it.

@@ -28,6 +28,7 @@ mod staleness;
 mod standing_in;
 mod streams;
 mod threads;
+mod twin;
 mod whole_crowd;
 mod worst_frame;
 

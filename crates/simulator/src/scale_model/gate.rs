@@ -196,10 +196,7 @@ impl StandIn {
             }
             thread.report(now, self.layout, &mut said);
             let players = thread.seats.len() as u32;
-            (
-                Status { players, sent, in_hand: sent, offered: sent, busy_percent: 40, ..Status::default() },
-                said,
-            )
+            (Status { players, sent, offered: sent, busy_percent: 40, ..Status::default() }, said)
         };
         self.threads.iter_mut().enumerate().map(run).collect()
     }

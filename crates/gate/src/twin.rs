@@ -135,7 +135,7 @@ impl Twin {
         // A tick is final when the gate that first sends it has heard of it (P4). So one that heard too late is in no hurry.
         let left = Some((starts + FINAL_WITHIN).since(ours.heard)).filter(|it| !it.is_zero());
         let is_prompt = budget == Budget::Ample && spare >= Spare::Enough && left.is_some();
-        if is_prompt {
+        if is_prompt && word.lag > Duration::from_millis(2) {
             return ours.heard;
         }
         let patience = |step: Step| {

@@ -135,9 +135,6 @@ impl Twin {
         // A tick is final when the gate that first sends it has heard of it (P4). So one that heard too late is in no hurry.
         let left = Some((starts + FINAL_WITHIN).since(ours.heard)).filter(|it| !it.is_zero());
         let is_prompt = budget == Budget::Ample && spare >= Spare::Enough && left.is_some();
-        if is_prompt && word.lag > Duration::from_millis(2) {
-            return ours.heard;
-        }
         let patience = |step: Step| {
             let most = MOST_PATIENCE[step as usize] * if spare < Spare::Little { STOPPED_AFTER } else { 1 };
             self.delays[step as usize].1.filter(|_| is_prompt).map_or(most, |usual| bar(usual).min(most))

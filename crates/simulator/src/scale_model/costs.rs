@@ -19,6 +19,8 @@ pub struct Costs {
     pub sync: Duration,
     /// Added to each provisional pass.
     pub pass: Duration,
+    /// And to each step of a final lane.
+    pub step: Duration,
     share: f64,
     work: f64,
 }
@@ -35,6 +37,7 @@ impl Costs {
             packet: micros(plan.packet_us.into()).mul_f64(share),
             sync: micros(1200),
             pass: Duration::from_millis(plan.pass_ms.into()).mul_f64(share),
+            step: micros(plan.step_us.into()).mul_f64(share),
             share,
             work: share * f64::from(plan.work_percent) / 100.0,
         }

@@ -75,6 +75,9 @@ pub struct Plan {
     /// What a provisional pass takes besides that, in milliseconds. With it a small crowd can stand in for a large one.
     #[arg(long, default_value_t = 0)]
     pub pass_ms: u8,
+    /// The same for a final lane's step, in microseconds. Three quarters of it come after the report, as the next tick's first half.
+    #[arg(long, default_value_t = 0)]
+    pub step_us: u16,
     /// What a packet costs a machine's network thread, in microseconds.
     #[arg(long, default_value_t = 12)]
     pub packet_us: u16,

@@ -40,6 +40,8 @@ pub struct Process {
     /// When it wants a turn, or is sent something, and when it can have one.
     wakes: Duration,
     free: Duration,
+    /// Steps whose next tick's first half has yet to be paid for. It follows their halos.
+    unmoved: u32,
     codec: Codec,
     rng: SimRng,
 }
@@ -71,6 +73,7 @@ impl Process {
             permissions,
             wakes,
             free,
+            unmoved: 0,
             codec,
             rng,
         }
@@ -123,12 +126,19 @@ impl Process {
                 Turn { at, inbox, costs, workers_stolen, out: Outbox::default(), spent: Default::default() };
             let wakes = self.logic.turn(&mut turn, &mut self.rng).since(true_time(Duration::ZERO));
             let Turn { out, spent: [own, by_workers], .. } = turn;
-            self.spend(own);
+            let steps = out.events.iter().filter(|it| matches!(it, Event::Stepped { .. })).count() as u32;
+            self.spend(own + costs.step * steps / 4);
             self.counts.spent[1] += by_workers;
             let wakes = if self.unread.is_empty() { wakes } else { at };
             self.wakes = self.inbox.iter().map(|it| it.at).fold(wakes, Duration::min);
             self.events.extend(out.events.into_iter().map(|event| (self.free, event)));
+            let has_halos = out.messages.iter().any(|(_, it)| matches!(it, Message::Halo(_)));
             self.write(out.messages, costs, plan, &mut packets);
+            self.unmoved += steps;
+            if has_halos {
+                let steps = std::mem::take(&mut self.unmoved);
+                self.spend(costs.step * steps * 3 / 4);
+            }
         }
     }
 

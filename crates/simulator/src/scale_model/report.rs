@@ -1,6 +1,6 @@
 //! What a span of a model's run came to.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::{AddAssign, Range};
 use std::time::Duration;
@@ -58,6 +58,8 @@ pub struct Report {
     pub spent: BTreeMap<&'static str, [Duration; 2]>,
     /// The most gates that a shard's replica has had inputs from.
     pub gates_of_a_replica: usize,
+    /// The sim nodes' machines on which an owner has stepped, and on which any lane has.
+    pub machines_at_work: [BTreeSet<usize>; 2],
     /// How often each happened.
     pub upsets: BTreeMap<&'static str, u32>,
 }
@@ -137,6 +139,12 @@ impl Report {
             self.accepted += gate.seen.answers.accepted;
         }
         self.gates_of_a_replica = self.gates_of_a_replica.max(process.counts.submitters.len());
+        for event in events() {
+            if let &Event::Stepped { owner, .. } = event {
+                self.machines_at_work[0].extend(owner.then_some(process.machine));
+                self.machines_at_work[1].insert(process.machine);
+            }
+        }
         let upset = |event: &Event| match event {
             Event::Restored { .. } => Some("lanes started"),
             Event::Leads(true) => Some("elections"),

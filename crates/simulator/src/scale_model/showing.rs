@@ -29,8 +29,13 @@ impl Passes {
         }
     }
 
+    /// Where two nodes ran a frame's pass, it has only what both had.
     pub fn of_all<'a>(nodes: impl Iterator<Item = &'a Passes>) -> Passes {
-        Passes(nodes.flat_map(|it| it.0.clone()).collect())
+        let mut all = BTreeMap::new();
+        for (&key, &last) in nodes.flat_map(|it| &it.0) {
+            all.entry(key).and_modify(|least| *least = last.min(*least)).or_insert(last);
+        }
+        Passes(all)
     }
 }
 

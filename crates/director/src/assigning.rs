@@ -15,6 +15,12 @@ use quayside_cluster::protocol::ids::{AssignmentId, LotId};
 /// up on the few nodes that own nothing.
 const OWNING: u32 = 3;
 const UNDERSTUDYING: u32 = 1;
+const WHOLE_LOT: u32 = OWNING + (LANES as u32 - 1) * UNDERSTUDYING;
+fn x(bit: u64) -> bool {
+    static X: std::sync::LazyLock<u64> =
+        std::sync::LazyLock::new(|| std::env::var("QX").map_or(0, |it| it.parse().unwrap()));
+    *X & bit != 0
+}
 
 /// How many machines step each lot, if there are so many. Two must agree, so with three one may be dead or slow.
 pub const LANES: usize = 3;
@@ -47,9 +53,11 @@ pub fn reassign(
     nodes: &BTreeMap<NodeId, Candidate>,
 ) -> Option<Assignment> {
     let (owned, loads, machine_loads, machine_owns) = Default::default();
-    let work = in_use as u32 * (OWNING + (LANES as u32 - 1) * UNDERSTUDYING);
+    let work = in_use as u32 * WHOLE_LOT;
     let fair_load = work.div_ceil(nodes.values().filter(|node| node.fit).count().max(1) as u32) + OWNING;
-    let mut assigner = Assigner { nodes, in_use, fair_load, owned, loads, machine_loads, machine_owns };
+    let sound = nodes.values().filter(|it| it.fit && !it.slow && !it.avoided).map(|it| it.machine).collect();
+    let mut assigner =
+        Assigner { nodes, sound, in_use, fair_load, owned, loads, machine_loads, machine_owns };
     assignment.lots().for_each(|(lot, assigned)| assigner.count_load(lot, assigned, 1));
     // Evening out the load can wait for a quiet moment, and goes a lot at a time so that loads hold still.
     let mut may_even_out = assignment.lots().all(|(lot, assigned)| assigner.is_settled(lot, assigned));
@@ -72,6 +80,8 @@ pub fn reassign(
 /// Decides one lot at a time, and keeps count of each node's and each machine's load.
 struct Assigner<'a> {
     nodes: &'a BTreeMap<NodeId, Candidate<'a>>,
+    /// The machines that are neither slow nor avoided.
+    sound: BTreeSet<MachineId>,
     in_use: usize,
     /// The most that a node has when the load is even: the mean, and one lot that it owns.
     fair_load: u32,
@@ -104,7 +114,8 @@ impl Assigner<'_> {
             (
                 !stays,
                 self.owned(node),
-                self.is_slow(node),
+                if x(2) { beside(node) + u32::from(self.nodes[&node].slow) } else { 0 },
+                if x(2) { self.nodes[&node].slow } else { self.is_slow(node) },
                 Some(node) != old_owner,
                 beside(node),
                 self.load(node),
@@ -212,7 +223,13 @@ impl Assigner<'_> {
 
     fn idlest(&self, nodes: impl Iterator<Item = NodeId>) -> Option<NodeId> {
         let machine_load = |node| self.machine_loads.get(&self.machine(node)).copied().unwrap_or(0);
-        let doubts = |node| (self.is_slow(node), self.nodes[&node].dormant, self.nodes[&node].avoided);
+        let doubts = |node| {
+            (
+                self.is_slow(node),
+                self.nodes[&node].dormant,
+                self.nodes[&node].avoided && self.can_be_spared(node),
+            )
+        };
         // A lot takes only one node of a machine, so the last idle ones must not all be on the same.
         let mut idle = BTreeMap::<MachineId, u32>::new();
         let free = Vec::from_iter(nodes.filter(|node| !self.nodes[node].busy));
@@ -229,7 +246,14 @@ impl Assigner<'_> {
     }
 
     fn is_slow(&self, node: NodeId) -> bool {
-        self.nodes[&node].slow
+        !x(8) && self.nodes[&node].slow && self.can_be_spared(node)
+    }
+
+    /// Whether the sound machines have room for the lanes of this node's.
+    fn can_be_spared(&self, node: NodeId) -> bool {
+        let load = |machine| self.machine_loads.get(machine).copied().unwrap_or(0);
+        let sound: u32 = self.sound.iter().map(load).sum();
+        !x(1) || sound <= (load(&self.machine(node)) + WHOLE_LOT) * self.sound.len() as u32
     }
 
     fn is_ready(&self, lot: LotId, node: NodeId) -> bool {

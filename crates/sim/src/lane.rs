@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_cluster::lookahead::Lookahead;
+use quayside_cluster::protocol::address::NodeId;
 use quayside_cluster::protocol::assignment::LotAssignment;
 use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::finality::{CHECKPOINT_EVERY, LotHash};
 use quayside_cluster::protocol::ids::LotId;
-use quayside_cluster::protocol::message::{CheckpointPart, FetchCheckpointPart, Report, Survey};
+use quayside_cluster::protocol::message::{CheckpointPart, FetchCheckpointPart, Report, Shown, Survey};
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_cluster::{Address, Event};
 use quayside_placement::{SURVEY_EVERY, survey};
@@ -35,19 +36,39 @@ pub struct FinalLane {
     pub history: History,
     pub halos: Halos,
     pub feed: Feed,
-    /// Only while this node owns the lot.
-    pub owner_state: Option<OwnerState>,
+    pub role: Role,
+    /// An owner's always, and a deputy's while its node has time.
+    pub provisional: Option<ProvisionalLane>,
+    /// The last tick whose final state the gates have been sent.
+    shown: Tick,
+    pub held_since: Option<Time>,
     ground: Arc<Ground>,
     /// The sums that came with the halos of the tick that is being stepped.
     read: Vec<(LotId, StateSum)>,
     phase: Phase,
 }
 
-/// What an owner does that an understudy does not.
-pub struct OwnerState {
-    pub provisional: ProvisionalLane,
-    /// The last tick whose final state the gates have been sent.
-    shown: Tick,
+/// What this node is to the lot.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Role {
+    Owner { deputy: Option<NodeId> },
+    Deputy { owner: NodeId },
+    Understudy,
+}
+
+impl Role {
+    pub fn is_owner(self) -> bool {
+        matches!(self, Role::Owner { .. })
+    }
+
+    /// The other node that may show the lot, if this one may.
+    pub fn other(self) -> Option<NodeId> {
+        match self {
+            Role::Owner { deputy } => deputy,
+            Role::Deputy { owner } => Some(owner),
+            Role::Understudy => None,
+        }
+    }
 }
 
 enum Phase {
@@ -65,7 +86,7 @@ enum Phase {
 #[derive(Default)]
 struct Moved {
     own: Vec<Body>,
-    /// An owner's only, and only for prediction: its halo is not complete.
+    /// Only for prediction: its halo is not complete.
     rim: Vec<Body>,
 }
 
@@ -81,7 +102,10 @@ impl FinalLane {
             history: History::default(),
             halos: Halos::new(lot),
             feed: Feed::new(lot, context.layout),
-            owner_state: None,
+            role: Role::Understudy,
+            provisional: None,
+            shown: from.tick,
+            held_since: None,
             ground: Arc::new(Ground::new(&from.venue)),
             read: Vec::new(),
             phase: Phase::Restoring { expected, hash, ask_at: context.now, tries: 0 },
@@ -113,29 +137,71 @@ impl FinalLane {
         !matches!(self.phase, Phase::Restoring { .. })
     }
 
-    /// Starts or stops doing an owner's work, according to whether this node owns the lot.
-    pub fn set_ownership(&mut self, assigned: &LotAssignment, context: &LaneContext) {
-        let owns = assigned.owner == context.me;
-        if owns != self.owner_state.is_some() {
-            let provisional = ProvisionalLane::new(context.now);
-            self.owner_state = owns.then_some(OwnerState { provisional, shown: self.done - SHOW_BACK_TICKS });
+    pub fn set_role(&mut self, assigned: &LotAssignment, me: NodeId) {
+        let role = match () {
+            _ if assigned.owner == me => Role::Owner { deputy: assigned.deputy() },
+            _ if assigned.deputy() == Some(me) => Role::Deputy { owner: assigned.owner },
+            _ => Role::Understudy,
+        };
+        if !std::mem::replace(&mut self.role, role).is_owner() && role.is_owner() {
+            self.shown = self.done - SHOW_BACK_TICKS;
         }
-        self.feed.set_rank(assigned.nodes().take_while(|&node| node != context.me).count());
+        self.feed.set_rank(assigned.nodes().take_while(|&node| node != me).count());
+    }
+
+    /// Starts or stops the provisional lane. A deputy that becomes the owner keeps its own, and misses no frame.
+    pub fn predict(&mut self, now: Time, may_deputise: bool) {
+        let predicts = self.role.is_owner() || (may_deputise && self.role != Role::Understudy);
+        if predicts != self.provisional.is_some() {
+            self.provisional = predicts.then(|| ProvisionalLane::new(now));
+        }
+    }
+
+    /// Whether this node owes the lot a pass in every frame.
+    pub fn owes_passes(&self) -> bool {
+        self.role.is_owner() && self.provisional.as_ref().is_some_and(ProvisionalLane::has_passes)
+    }
+
+    pub fn hear_shown(&mut self, tick: Tick) {
+        if tick > self.shown {
+            (self.shown, self.held_since) = (tick, None);
+        }
     }
 
     /// An owner sends the gates the final ticks that it has not yet, and says whether there were any.
     pub fn show(&mut self, publisher: &mut Publisher, context: &mut LaneContext) -> bool {
-        let Some(owner_state) = &mut self.owner_state else { return false };
+        let wait = super::tune().finals;
+        if self.shown >= self.done || self.role == Role::Understudy {
+            return false;
+        }
+        if !self.role.is_owner() {
+            let Some(wait) = wait else { return false };
+            if context.now < *self.held_since.get_or_insert(context.now) + wait {
+                return false;
+            }
+        }
+        self.held_since = None;
         let assignment = context.cluster_state.assignment.id;
-        let unshown = owner_state.shown.next().max(context.footprint_maps.last_final() - SHOW_BACK_TICKS);
+        let back = if self.role.is_owner() { SHOW_BACK_TICKS } else { 0 };
+        let unshown = self.shown.next().max(context.footprint_maps.last_final() - back);
         for Stepped { tick, bodies, sum, .. } in self.history.from(unshown) {
+            if wait.is_some() {
+                publisher.rebase_final(self.lot, *tick, |tick| Some(&**self.history.bodies(tick)?));
+            }
             publisher.show_summed(self.lot, assignment, *tick, Some(*sum), bodies, context.out);
         }
-        std::mem::replace(&mut owner_state.shown, self.done) != self.done
+        if let Some(other) = self.role.other().filter(|_| wait.is_some_and(|it| !it.is_zero())) {
+            let shown = Shown { lot: self.lot, tick: self.done, delta: None };
+            context.out.send(Address::Sim(other), shown);
+        }
+        self.shown = self.done;
+        true
     }
 
     pub fn preview_due(&self, now: Time, cluster_state: &ClusterState) -> Option<(Tick, Time)> {
-        self.owner_state.as_ref()?.provisional.preview_due(now, cluster_state, &self.feed)
+        let provisional =
+            self.provisional.as_ref().filter(|_| self.role.is_owner() || super::tune().previews)?;
+        provisional.preview_due(now, cluster_state, &self.feed)
     }
 
     pub fn ask_for_preview(&mut self, context: &mut LaneContext) {
@@ -185,10 +251,10 @@ impl FinalLane {
     fn step(&mut self, tick_events: &TickEvents, context: &mut LaneContext) -> bool {
         let held = self.history.bodies(self.done).expect("a running lane has its last tick").clone();
         if !self.feed.is_aimed_at(tick_events.tick) {
-            let rim = self.owner_state.iter().flat_map(|owner_state| owner_state.provisional.rim());
+            let rim = self.provisional.iter().flat_map(ProvisionalLane::rim);
             // Until this tick is stepped, passes start from the last, and so still show those who are handed off in it.
             let going =
-                crowd::given(self.lot, tick_events).into_iter().filter(|_| self.owner_state.is_some());
+                crowd::given(self.lot, tick_events).into_iter().filter(|_| self.provisional.is_some());
             let rim = Vec::from_iter(rim.chain(going).chain(self.expected(tick_events.tick, context)));
             self.feed.aim(tick_events.tick, &crowd::members(self.lot, tick_events, &held), &rim, context);
         }
@@ -218,13 +284,13 @@ impl FinalLane {
             self.phase = Phase::Failed;
             return false;
         }
-        if let Some(owner_state) = &mut self.owner_state {
+        if let Some(provisional) = &mut self.provisional {
             act_all(&mut rim, &inputs);
             let ruling = context.rulings.of(self.done).cloned();
             // The rim is only a guess.
             ruling.iter().for_each(|it| _ = it.act(self.done, &mut rim, &inputs));
             let own = self.history.bodies(self.done).expect("just stepped").clone();
-            owner_state.provisional.rebase(RollbackBase {
+            provisional.rebase(RollbackBase {
                 tick: self.done,
                 own,
                 rim: rim.into(),
@@ -248,10 +314,9 @@ impl FinalLane {
 
     /// The first half of the tick. It needs no inputs, so it is done while the tick's window is still open.
     fn move_crowd(&mut self, mut crowd: Crowd, tick_events: &TickEvents, context: &mut LaneContext) -> Moved {
-        let owns = self.owner_state.is_some();
-        let rim = crowd.own..crowd.own + if owns { crowd.gather_rim(RIM) } else { 0 };
+        let rim = crowd.own..crowd.own + if self.provisional.is_some() { crowd.gather_rim(RIM) } else { 0 };
         context.solver.advance(&self.ground, &mut crowd.bodies, rim.end);
-        if owns
+        if self.role.is_owner()
             && tick_events.tick.0.is_multiple_of(SURVEY_EVERY)
             && !tick_events.member_hash(self.lot).is_empty()
         {
@@ -259,7 +324,7 @@ impl FinalLane {
             let own = &crowd.bodies[..crowd.own];
             let stragglers = Straggler::among(own, &self.ground);
             let elevations = own.iter().filter(|_| self.ground.has_ceilings()).map(Body::elevation).collect();
-            let pass = self.owner_state.as_ref().and_then(|it| it.provisional.price.each_of(crowd.own));
+            let pass = self.provisional.as_ref().and_then(|it| it.price.each_of(crowd.own));
             let price = pass.map(|pass| pass + context.step_price.each().unwrap_or_default());
             context.out.send(
                 Address::Director(context.cluster_state.director),
@@ -284,8 +349,7 @@ impl FinalLane {
         lookahead: &Lookahead,
         context: &mut LaneContext,
     ) -> Result<(), HostFault> {
-        let (tick, lot, plan, owner) =
-            (tick_events.tick, self.lot, tick_events.plan, self.owner_state.is_some());
+        let (tick, lot, plan, owner) = (tick_events.tick, self.lot, tick_events.plan, self.role.is_owner());
         act_all(&mut bodies, inputs);
         let ruling = context.rulings.of(tick);
         let acted = ruling.map(|it| it.act(tick, &mut bodies, inputs)).transpose()?;
@@ -332,7 +396,11 @@ impl FinalLane {
     pub fn next_wake(&self) -> Time {
         match self.phase {
             Phase::Restoring { ask_at, .. } => ask_at,
-            _ => self.halos.next_wake().min(self.feed.next_wake()),
+            _ => self
+                .halos
+                .next_wake()
+                .min(self.feed.next_wake())
+                .min(self.held_since.zip(super::tune().finals).map_or(Time::NEVER, |(a, b)| a + b)),
         }
     }
 }

@@ -1,7 +1,8 @@
 //! A sim node: it runs a final lane for each lot that it is assigned to, and a provisional lane for each that it
-//! owns. It keeps nothing on disk. All that it knows, it can get again from the log and a checkpoint.
+//! owns or is the deputy of. It keeps nothing on disk. All that it knows, it can get again from the log and a checkpoint.
 
 mod crowd;
+mod deputy;
 mod feed;
 mod footprint_maps;
 mod halo_code;
@@ -24,6 +25,7 @@ use quayside_rules::Fitness;
 use quayside_wire::{TICK, Time};
 use quayside_world::{Body, RULES_VERSION, Solver, Tick};
 
+use self::deputy::Deputy;
 use self::feed::Feed;
 use self::footprint_maps::FootprintMaps;
 use self::history::{History, KEPT_TICKS};
@@ -36,7 +38,7 @@ use quayside_cluster::protocol::address::{Group, MachineId, NodeId, ZoneId};
 use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::message::{
-    self, CheckpointPart, FetchCheckpointPart, NodeHeartbeat, ResendReports,
+    CheckpointPart, FetchCheckpointPart, NodeHeartbeat, ResendReports,
 };
 use quayside_cluster::protocol::packed::Packed;
 use quayside_cluster::stall::StallMeter;
@@ -59,6 +61,30 @@ const BEHIND_TICKS: u64 = 15;
 /// Every new lane is, at first. Its node stays ready for as long as any recovery may take.
 const TO_CATCH_UP: Duration = Duration::from_secs(2);
 
+pub struct Tune {
+    provisional: Option<Duration>,
+    finals: Option<Duration>,
+    previews: bool,
+    director: bool,
+    learns: bool,
+    pub x: u64,
+}
+
+pub fn tune() -> &'static Tune {
+    static TUNE: std::sync::LazyLock<Tune> = std::sync::LazyLock::new(|| {
+        let var = |name| std::env::var(name).ok().map(|it| it.parse::<u64>().unwrap());
+        Tune {
+            provisional: var("QP").map(Duration::from_millis),
+            finals: var("QF").map(Duration::from_millis),
+            previews: var("QV").is_some(),
+            director: var("QND").is_none(),
+            learns: var("QL").is_some(),
+            x: var("QX").unwrap_or(0),
+        }
+    });
+    &TUNE
+}
+
 pub struct Sim {
     me: NodeId,
     machine: MachineId,
@@ -74,11 +100,14 @@ pub struct Sim {
     /// from before the last checkpoint.
     retired: Vec<(LotId, History)>,
     publisher: Publisher,
+    deputy: Deputy,
+    riders: BTreeMap<LotId, (Time, Prediction)>,
     solver: Solver,
     /// The version of the cluster state that the lanes were last matched to.
     matched_version: u64,
     /// The lot whose pass the worker has, or had last.
     last_pass: LotId,
+    is_passing: bool,
     /// The frame of each lot's last pass. A lot can be taken away and given back within one.
     passed: BTreeMap<LotId, Tick>,
     strain: Strain,
@@ -122,9 +151,12 @@ impl Sim {
             lanes: BTreeMap::new(),
             retired: Vec::new(),
             publisher: Publisher::default(),
+            deputy: Deputy::default(),
+            riders: BTreeMap::new(),
             solver: Solver::default(),
             matched_version: 0,
             last_pass: LotId(0),
+            is_passing: false,
             passed: BTreeMap::new(),
             strain: Strain::default(),
             step_price: StepPrice::default(),
@@ -176,8 +208,13 @@ impl Sim {
             cluster_state.assignment.lots().filter(|(_, assigned)| is_news && assigned.has(me))
         {
             let lane = self.lanes.entry(lot).or_insert_with(|| FinalLane::start(lot, context));
-            lane.set_ownership(assigned, context);
+            lane.set_role(assigned, me);
         }
+        // A deputy's pass takes only a worker that would be idle.
+        let may_deputise = tune().provisional.is_some()
+            && !cluster_state.overloaded
+            && !self.lanes.values().any(FinalLane::owes_passes);
+        self.lanes.values_mut().for_each(|lane| lane.predict(now, may_deputise));
         // The whole venue waits for a report, and a frame for its pass. Gates wait for scenes, which are made in the next
         // turn. Halos have most of a tick, and come in the turn after.
         let has_reported =
@@ -201,20 +238,48 @@ impl Sim {
         }
         // One pass at a time. A worker that is short of time misses frames, and no queue grows.
         let pace @ Pace { stride, .. } = Pace::of(cluster_state, &self.strain);
-        if !self.strain.is_passing()
+        if !self.is_passing
             && let Some((pass, missed)) = next_pass(&mut self.lanes, self.last_pass, pace, context)
             && self.passed.insert(pass.lot, pass.frame) != Some(pass.frame)
         {
-            self.last_pass = pass.lot;
-            self.strain.begin_pass(now, missed > 0);
-            let frames = (stride + missed.min(MOST_MISSED)) as u32;
-            self.heartbeat.frames += frames;
-            self.heartbeat.frames_strained += if self.strain.is_strained() { frames } else { frames - 1 };
-            self.heartbeat.frames_failed +=
-                if self.strain.is_strained() { frames - stride as u32 } else { 0 };
+            (self.last_pass, self.is_passing) = (pass.lot, true);
+            if self.lanes[&pass.lot].role.is_owner() {
+                self.strain.begin_pass(now, missed > 0);
+                let frames = (stride + missed.min(MOST_MISSED)) as u32;
+                self.heartbeat.frames += frames;
+                self.heartbeat.frames_strained += if self.strain.is_strained() { frames } else { frames - 1 };
+                self.heartbeat.frames_failed +=
+                    if self.strain.is_strained() { frames - stride as u32 } else { 0 };
+            }
             context.out.begin(pass);
         }
         unfinished
+    }
+
+    /// Unless the other node that may show the lot has been quicker.
+    fn show_prediction(&mut self, now: Time, mut prediction: Prediction, out: &mut Outbox<Pass>) {
+        let Prediction { lot, frame, .. } = prediction;
+        let lane = self.lanes.get(&lot).filter(|lane| lane.provisional.is_some());
+        let Some((lane, cluster_state)) = lane.zip(self.control.cluster_state()) else { return };
+        // A schedule that restarts plays some frames again.
+        let present = cluster_state.schedule.tick_at(now).next();
+        let is_shown =
+            self.publisher.shown_by_the_other(lot).is_some_and(|it| (frame..=present).contains(&it));
+        if !is_shown {
+            let other = lane.role.other().filter(|_| tune().provisional.is_some_and(|it| !it.is_zero()));
+            self.publisher.show_frame(
+                lot,
+                cluster_state.assignment.id,
+                frame,
+                &prediction.bodies,
+                other,
+                out,
+            );
+        }
+        if let Event::RolledBack { shown, .. } = &mut prediction.event {
+            *shown = !is_shown;
+        }
+        out.note(prediction.event);
     }
 
     /// While its machine cannot run the show's rules. Its lanes start afresh once it can.
@@ -290,9 +355,7 @@ impl Sim {
     fn send_heartbeat(&mut self, now: Time, out: &mut Outbox<Pass>) {
         let running = self.lanes.values().filter(|lane| lane.is_running());
         // Empty lots have no passes, so the time of their last frames would stand for ever, and keep the doors closed.
-        let has_passes =
-            running.clone().flat_map(|lane| &lane.owner_state).any(|it| it.provisional.has_passes());
-        if !has_passes {
+        if !running.clone().any(FinalLane::owes_passes) {
             self.strain.rest();
         }
         let fresh = NodeHeartbeat {
@@ -318,13 +381,18 @@ impl Sim {
     }
 
     fn timers(&self, now: Time) -> Time {
-        let cluster_state = self.control.cluster_state().filter(|_| !self.strain.is_passing());
+        let cluster_state = self.control.cluster_state().filter(|_| !self.is_passing);
         let pace = cluster_state.map(|cluster_state| Pace::of(cluster_state, &self.strain));
-        let pass =
-            |lane: &FinalLane| Some(lane.owner_state.as_ref()?.provisional.due(now, pace?, &lane.feed));
+        let pass = |lane: &FinalLane| Some(lane.provisional.as_ref()?.due(now, pace?, &lane.feed));
         let preview = |lane: &FinalLane| Some(lane.preview_due(now, self.control.cluster_state()?)?.1);
         let passes = self.lanes.values().flat_map(|lane| [pass(lane), preview(lane)]).flatten();
-        let own = [self.next_heartbeat, self.control.next_wake(), self.footprint_maps.next_wake()];
+        let own = [
+            self.next_heartbeat,
+            self.control.next_wake(),
+            self.footprint_maps.next_wake(),
+            self.deputy.next_wake(),
+            self.riders.values().map(|it| it.0).min().unwrap_or(Time::NEVER),
+        ];
         self.lanes.values().map(FinalLane::next_wake).chain(passes).chain(own).min().expect("never empty")
     }
 }
@@ -338,7 +406,7 @@ fn next_pass(
 ) -> Option<(Pass, u64)> {
     let (had_turn, waiting): (Vec<_>, Vec<_>) = lanes.values_mut().partition(|lane| lane.lot <= last);
     let mut turns = waiting.into_iter().chain(had_turn);
-    turns.find_map(|lane| lane.owner_state.as_mut()?.provisional.pass(lane.lot, &lane.feed, pace, context))
+    turns.find_map(|lane| lane.provisional.as_mut()?.pass(lane.lot, &lane.feed, pace, context))
 }
 
 impl Part for Sim {
@@ -370,6 +438,19 @@ impl Part for Sim {
                     lane.halos.owe(asker, want, lane.done);
                 }
             }
+            (Address::Sim(node), Message::Shown(shown)) => {
+                let lane = self.lanes.get_mut(&shown.lot).filter(|lane| lane.role.other() == Some(node));
+                if let Some((lane, cluster_state)) = lane.zip(self.control.cluster_state())
+                    && shown.tick <= cluster_state.schedule.tick_at(now).next()
+                {
+                    if shown.delta.is_none() {
+                        lane.hear_shown(shown.tick);
+                    } else {
+                        self.deputy.hear(now, shown.lot, shown.tick);
+                    }
+                    self.publisher.hear_shown(shown);
+                }
+            }
             (Address::Director(_), Message::Announcement(announcement)) => {
                 self.rulings.hear(&announcement);
                 self.footprint_maps.hear(announcement)
@@ -393,7 +474,9 @@ impl Part for Sim {
                 self.publisher.resend(gate, resend, history, out);
             }
             // A director that is catching up tells of ticks that the gates have long had.
-            (_, Message::ShowScene(show)) if show.tick >= self.footprint_maps.last_final() => {
+            (_, Message::ShowScene(show))
+                if show.tick >= self.footprint_maps.last_final() && tune().director =>
+            {
                 let history = |lot, tick| Some(&**self.lanes.get(&lot)?.history.bodies(tick)?);
                 self.publisher.show_for_the_owner(show, history, out);
             }
@@ -409,26 +492,33 @@ impl Part for Sim {
     }
 
     fn finish(&mut self, now: Time, prediction: Prediction, out: &mut Outbox<Pass>) {
-        let owned = self.lanes.values().filter_map(|lane| lane.owner_state.as_ref());
-        self.strain.end_pass(
-            now,
-            prediction.used,
-            owned.filter(|owner_state| owner_state.provisional.has_passes()).count(),
-        );
-        let Prediction { lot, frame, bodies, event, ticks, used } = prediction;
-        let owner_state = self.lanes.get_mut(&lot).and_then(|lane| lane.owner_state.as_mut());
-        let owns = owner_state.map(|it| it.provisional.note_time(used, bodies.len(), ticks)).is_some();
-        if let Some(cluster_state) = self.control.cluster_state().filter(|_| owns) {
-            self.publisher.show(
-                lot,
-                cluster_state.assignment.id,
-                frame,
-                message::Lane::Provisional,
-                &bodies,
-                out,
-            );
-            out.note(event);
-        }
+        self.is_passing = false;
+        self.strain.end_pass(now, prediction.used, self.lanes.values().filter(|it| it.owes_passes()).count());
+        let Some(FinalLane { role, provisional: Some(provisional), .. }) =
+            self.lanes.get_mut(&prediction.lot)
+        else {
+            return;
+        };
+        provisional.note_time(prediction.used, prediction.bodies.len(), prediction.ticks);
+        let is_owner = role.is_owner();
+        let due = if !is_owner {
+            self.deputy.hold(now, prediction)
+        } else {
+            let (done, schedule) =
+                (self.lanes[&prediction.lot].done, self.control.cluster_state().unwrap().schedule);
+            let behind = prediction.frame.since(done);
+            if tune().x & 4 != 0 && behind > provisional::WINDOW_TICKS {
+                let until = if behind > provisional::WINDOW_TICKS + 1 && tune().x & 16 != 0 {
+                    now + TICK * 3 / 4
+                } else {
+                    schedule.start_of(prediction.frame) + Duration::from_millis(28)
+                };
+                self.riders.insert(prediction.lot, (until, prediction)).map(|it| it.1)
+            } else {
+                Some(prediction)
+            }
+        };
+        due.into_iter().for_each(|prediction| self.show_prediction(now, prediction, out));
     }
 
     fn wake(&mut self, now: Time, out: &mut Outbox<Pass>) {
@@ -440,6 +530,15 @@ impl Part for Sim {
             .is_some_and(|cluster_state| self.run_lanes(now, &cluster_state, out));
         if !self.fitness.is_fit() {
             self.drop_lanes();
+        }
+        let has_scenes = out.messages.iter().any(|(_, it)| matches!(it, Message::Scene(_)));
+        for (_, (_, prediction)) in
+            Vec::from_iter(self.riders.extract_if(.., |_, (due, _)| has_scenes || *due <= now))
+        {
+            self.show_prediction(now, prediction, out);
+        }
+        while let Some(prediction) = self.deputy.release(now, &self.publisher) {
+            self.show_prediction(now, prediction, out);
         }
         self.note_progress(now, out);
         let needed = self.lanes.values().filter_map(FinalLane::needs_footprint_map).min();

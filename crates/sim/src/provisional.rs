@@ -1,4 +1,4 @@
-//! Decides when an owner's provisional lane runs, and from what. The pass itself is [`super::Rollback`]'s.
+//! Decides when an owner's or a deputy's provisional lane runs, and from what. The pass itself is [`super::Rollback`]'s.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,8 +52,7 @@ impl Pace {
 }
 
 pub struct ProvisionalLane {
-    /// When this node began to own the lot. By it the worker knows to discard what it kept from an earlier time as
-    /// owner.
+    /// When this node began to predict the lot. By it the worker knows to discard what it kept from an earlier time.
     owned_since: Time,
     base: Option<RollbackBase>,
     /// The last tick that a pass ran up to.

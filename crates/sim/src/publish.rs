@@ -3,11 +3,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use quayside_cluster::protocol::address::GateId;
-use quayside_cluster::protocol::delta::{Bodies, Codec, Notes};
+use quayside_cluster::protocol::address::{GateId, NodeId};
+use quayside_cluster::protocol::delta::{Bodies, Codec, Decoder, Delta, Notes};
 use quayside_cluster::protocol::ids::{AssignmentId, LotId};
 use quayside_cluster::protocol::message::{
-    ExactQuery, ExactReply, Lane, LiveGates, ResendScene, Scene, ShowScene,
+    ExactQuery, ExactReply, Lane, LiveGates, ResendScene, Scene, ShowScene, Shown,
 };
 use quayside_cluster::{Address, Outbox};
 use quayside_wire::{KEPT_TICKS, Record};
@@ -16,26 +16,38 @@ use quayside_world::{Body, StateSum, Tick};
 /// A body that has gone from a lot's provisional lane is still shown by it, as it was last seen, for this
 /// many ticks: its taker may not have it yet. The gate prefers whichever copy is newer.
 const LINGER_TICKS: u64 = 10;
+/// An owner tells its deputy of one scene in so many without a base, for a deputy that is new or has missed one.
+const TOLD_WHOLE_EVERY: u64 = 30;
 
 #[derive(Debug, Default)]
 pub struct Publisher {
     /// The latest, first.
     live_gates: VecDeque<LiveGates>,
     /// The base of each lane's next scene.
-    last_shown: BTreeMap<(LotId, Lane), Shown>,
+    last_shown: BTreeMap<(LotId, Lane), Base>,
     /// Final scenes, by tick, lot and whether they have a base. When an owner dies or a zone comes back, many gates ask
     /// for the same ones.
     resent: BTreeMap<(Tick, LotId, bool), Scene>,
     /// The last tick of each lot that this node has shown in its owner's place.
     shown_for_the_owner: BTreeMap<LotId, Tick>,
+    others: BTreeMap<LotId, Other>,
     codec: Codec,
 }
 
+/// The provisional scenes of the other node that may show a lot.
 #[derive(Debug, Default)]
-struct Shown {
+struct Other {
+    shown: Option<Tick>,
+    decoder: Decoder<Tick>,
+}
+
+#[derive(Debug, Default)]
+struct Base {
     assignment: AssignmentId,
     tick: Tick,
     bodies: Bodies,
+    /// The other node has shown that tick, and this one could not decode it.
+    is_unread: bool,
 }
 
 impl Publisher {
@@ -74,12 +86,12 @@ impl Publisher {
         sum: Option<StateSum>,
         bodies: &[Body],
         out: &mut Outbox<Job>,
-    ) {
+    ) -> Option<Delta> {
         let (lane, sum) = sum.map_or((Lane::Provisional, StateSum::default()), |sum| (Lane::Final, sum));
         let gates = self.gates();
         self.last_shown.retain(|&(_, of), shown| of != lane || tick.since(shown.tick) <= LINGER_TICKS);
         if gates.is_empty() {
-            return;
+            return None;
         }
         let base = self.last_shown.remove(&(lot, lane)).unwrap_or_default();
         let bodies = base.bodies.then(match lane {
@@ -89,7 +101,61 @@ impl Publisher {
         let scene =
             Scene { lot, assignment, tick, lane, sum, delta: self.codec.encode(&base.bodies, &bodies) };
         gates.into_iter().for_each(|gate| out.send(Address::Gate(gate), scene.clone()));
-        self.last_shown.insert((lot, lane), Shown { assignment, tick, bodies });
+        self.last_shown.insert((lot, lane), Base { assignment, tick, bodies, is_unread: false });
+        Some(scene.delta)
+    }
+
+    /// Shows a pass's result, and then tells the `other` node that may.
+    pub(super) fn show_frame<Job>(
+        &mut self,
+        lot: LotId,
+        assignment: AssignmentId,
+        tick: Tick,
+        bodies: &[Body],
+        other: Option<NodeId>,
+        out: &mut Outbox<Job>,
+    ) {
+        let Some((delta, other)) = self.show_summed(lot, assignment, tick, None, bodies, out).zip(other)
+        else {
+            return;
+        };
+        let bodies = &self.last_shown[&(lot, Lane::Provisional)].bodies;
+        self.others.entry(lot).or_default().decoder.keep(bodies.clone());
+        let stands_alone = (tick.0 + u64::from(lot.0)).is_multiple_of(TOLD_WHOLE_EVERY);
+        let delta = if stands_alone { self.codec.encode(&Bodies::default(), bodies) } else { delta };
+        out.send(Address::Sim(other), Shown { lot, tick, delta: Some(delta) });
+    }
+
+    /// The gates have that scene, so this node's next is coded against it. If it cannot be read, the next stands alone.
+    pub(super) fn hear_shown(&mut self, Shown { lot, tick, delta }: Shown) {
+        let Some(delta) = delta else { return };
+        let other = self.others.entry(lot).or_default();
+        other.shown = Some(tick);
+        let decoded = other.decoder.hear(&mut self.codec, tick, delta);
+        let is_unread = decoded.is_empty();
+        let (tick, bodies) = decoded.into_iter().max_by_key(|it| it.0).unwrap_or((tick, Bodies::default()));
+        let base = self.last_shown.entry((lot, Lane::Provisional)).or_default();
+        if tick > base.tick || (tick == base.tick && base.is_unread) {
+            (base.tick, base.bodies, base.is_unread) = (tick, bodies, is_unread);
+        }
+    }
+
+    /// The last frame that the lot's owner has shown, if this node is its deputy, or the other way round.
+    pub(super) fn shown_by_the_other(&self, lot: LotId) -> Option<Tick> {
+        self.others.get(&lot)?.shown
+    }
+
+    pub(super) fn rebase_final<'a>(
+        &mut self,
+        lot: LotId,
+        tick: Tick,
+        history: impl Fn(Tick) -> Option<&'a [Body]>,
+    ) {
+        let base = self.last_shown.entry((lot, Lane::Final)).or_default();
+        if base.tick.next() != tick {
+            let views = |back| final_views(history(tick - back).unwrap_or_default());
+            (base.tick, base.bodies) = (tick - 1, Bodies::default().then(views(2)).then(views(1)));
+        }
     }
 
     /// Once, though every director may say so.
@@ -119,7 +185,8 @@ impl Publisher {
         let scene = match lane {
             Lane::Final => self.final_scene(lot, tick, has_base, history),
             Lane::Provisional => {
-                self.last_shown.get(&(lot, lane)).map(|&Shown { assignment, tick, ref bodies }| {
+                let latest = self.last_shown.get(&(lot, lane));
+                latest.filter(|it| !it.is_unread).map(|&Base { assignment, tick, ref bodies, .. }| {
                     let delta = self.codec.encode(&Bodies::default(), bodies);
                     Scene { lot, assignment, tick, lane, sum: StateSum::default(), delta }
                 })

@@ -97,7 +97,7 @@ impl Worker<Sim> for Rollback {
         own.sort();
         let mut is_own = is_among(&own);
         bodies.retain(|body| is_own(body.id));
-        let event = Event::RolledBack { frame: *frame, lot: *lot, depth, late_inputs, stepped };
+        let event = Event::RolledBack { frame: *frame, lot: *lot, depth, late_inputs, stepped, shown: false };
         Prediction {
             lot: *lot,
             frame: *frame,

@@ -34,10 +34,6 @@ impl Strain {
         self.usual
     }
 
-    pub fn is_passing(&self) -> bool {
-        self.pass.is_some()
-    }
-
     /// The node has no lot with passes. What its last ones took says nothing of its next.
     pub fn rest(&mut self) {
         *self = Strain { pass: self.pass, ..Strain::default() };

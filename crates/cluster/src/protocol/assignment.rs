@@ -36,6 +36,16 @@ impl LotAssignment {
         std::iter::once(self.owner).chain(self.understudies.iter().copied())
     }
 
+    /// The understudy that also runs the provisional lane, and shows the gates what the owner is late with.
+    pub fn deputy(&self) -> Option<NodeId> {
+        self.understudies.first().copied()
+    }
+
+    /// Whether gates take the node's provisional scenes.
+    pub fn is_shown_by(&self, node: NodeId) -> bool {
+        node == self.owner || Some(node) == self.deputy()
+    }
+
     pub fn has(&self, node: NodeId) -> bool {
         self.nodes().any(|other| other == node)
     }

@@ -45,6 +45,8 @@ pub trait Notes {
     fn aged(self, ticks: u64) -> Self;
     /// The body's last applied input, given any number within 16,383 of it, or for a small body 2,047.
     fn last_input(&self, near: InputNumber) -> InputNumber;
+    /// Whether another record of the same body has applied a later input.
+    fn lacks_an_input_of(&self, other: &Self) -> bool;
 }
 
 impl Notes for Record {
@@ -68,6 +70,12 @@ impl Notes for Record {
         let unused = bits_for_size(self);
         let offset = (input_note(self).wrapping_sub(near.0 as u16) << unused) as i16 >> unused;
         InputNumber(near.0.saturating_add_signed(offset.into()))
+    }
+
+    #[inline]
+    fn lacks_an_input_of(&self, other: &Record) -> bool {
+        let unused = bits_for_size(self).max(bits_for_size(other));
+        ((input_note(self).wrapping_sub(input_note(other)) << unused) as i16) < 0
     }
 }
 
@@ -389,15 +397,20 @@ impl<Label> Decoder<Label> {
         }) {
             let (label, delta) = self.early.remove(nth).expect("it was just found");
             let Some(bodies) = codec.decode(base, &delta) else { continue };
-            self.bases.retain(|base| base.checksum != bodies.checksum);
-            self.bases.truncate(KEPT - 1);
-            self.bases.push_front(bodies.clone());
+            self.keep(bodies.clone());
             decoded.push((label, bodies));
         }
         if self.early.len() > KEPT {
             self.early.pop_front();
         }
         decoded
+    }
+
+    /// Later scenes may name this one as their base.
+    pub fn keep(&mut self, bodies: Bodies) {
+        self.bases.retain(|base| base.checksum != bodies.checksum);
+        self.bases.truncate(KEPT - 1);
+        self.bases.push_front(bodies);
     }
 }
 

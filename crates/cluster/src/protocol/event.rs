@@ -37,6 +37,8 @@ pub enum Event {
         late_inputs: Vec<u32>,
         /// Bodies stepped, summed over the pass's ticks.
         stepped: u32,
+        /// The gates were sent its result. Of an owner's pass and its deputy's, they usually get one.
+        shown: bool,
     },
     /// A sim node has started a lot from a checkpoint.
     Restored { tick: Tick, lot: LotId },

@@ -111,7 +111,7 @@ impl Indexer {
         }
     }
 
-    /// In the provisional lane only the owner in the latest assignment is heard (P6). It may know a later
+    /// In the provisional lane only the owner and the deputy in the latest assignment are heard (P6). They may know a later
     /// assignment than we do.
     fn hear_scene(&mut self, now: Time, node: NodeId, scene: Scene) {
         let Some(assignment) = self.cluster_state.as_ref().map(|it| &it.assignment) else { return };
@@ -121,7 +121,7 @@ impl Indexer {
         }
         let owns = |it: Origin| {
             it.assignment > assignment.id
-                || assignment.of(lot).is_some_and(|assigned| assigned.owner == it.node)
+                || assignment.of(lot).is_some_and(|assigned| assigned.is_shown_by(it.node))
         };
         let (origin, stream) = (
             Origin { node, assignment: scene.assignment, tick },
@@ -129,8 +129,11 @@ impl Indexer {
         );
         stream.call_at = now + CALL_AFTER;
         let decoded = stream.decoder.hear(&mut self.codec, (origin, sum), delta);
-        // A slow owner's final scenes come long after an understudy's, and it must not be asked for more on that account.
-        let is_wanted = lane == Lane::Provisional || self.finals.lacks(tick, lot);
+        // A slow owner's scenes come long after an understudy's, and it must not be asked for more on that account.
+        let is_wanted = match lane {
+            Lane::Provisional => !self.provisional.has_from_another(now, lot, origin),
+            Lane::Final => self.finals.lacks(tick, lot),
+        };
         if decoded.is_empty() && is_wanted && now >= stream.may_ask {
             stream.may_ask = now + ASK_AGAIN_AFTER;
             self.said.send(Address::Sim(node), ResendScene { lot, tick, lane, has_base: false });
@@ -139,7 +142,7 @@ impl Indexer {
             match lane {
                 Lane::Final => self.finals.hear_scene(now, origin.tick, lot, sum, bodies.records),
                 Lane::Provisional if owns(origin) => {
-                    self.provisional.hear(now, lot, origin, bodies.records, assignment.id);
+                    self.provisional.hear(now, lot, origin, bodies.records, assignment);
                 }
                 Lane::Provisional => {}
             }

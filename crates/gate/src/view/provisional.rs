@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_cluster::protocol::address::NodeId;
+use quayside_cluster::protocol::assignment::Assignment;
+use quayside_cluster::protocol::delta::Notes;
 use quayside_cluster::protocol::ids::{AssignmentId, LotId};
 use quayside_cluster::protocol::packed::Packed;
-use quayside_wire::{FAR_EVERY, MAX_PERFORMERS, Record, Schedule, Time};
+use quayside_wire::{FAR_EVERY, INPUT_WINDOW, MAX_PERFORMERS, Record, Schedule, TICK, Time};
 use quayside_world::{BodyId, Tick};
 
 use super::index::{Layout, Scratch, SpatialIndex};
@@ -61,11 +63,29 @@ struct HeldScene {
     origin: Origin,
     heard: Time,
     records: Packed<Record>,
-    /// The one before, from the same node.
+    /// Some of those are older than their scene: see [`HeldScene::keeping_its_inputs`].
+    has_kept: bool,
+    /// The one before.
     earlier: Option<(Tick, Packed<Record>)>,
 }
 
 impl HeldScene {
+    /// An owner and its deputy hear of inputs apart, and no player must see one undone. So a body that lacks one in the `next`
+    /// scene stays as it is in this, while that input's tick may be open. Returns nothing if there is no such body.
+    fn keeping_its_inputs(&self, tick: Tick, next: &[Record]) -> Option<Packed<Record>> {
+        let (mut held, mut kept) = (self.records.iter().peekable(), None);
+        for (nth, new) in next.iter().enumerate() {
+            while held.next_if(|old| old.body() < new.body()).is_some() {}
+            let old = held.next_if(|old| old.body() == new.body()).filter(|old| new.lacks_an_input_of(old));
+            if let Some(old) = old.map(|old| old.aged(tick.since(self.origin.tick)))
+                && TICK * old.age().into() <= INPUT_WINDOW
+            {
+                kept.get_or_insert_with(|| next.to_vec())[nth] = old;
+            }
+        }
+        kept.map(Packed::from)
+    }
+
     /// A quick lot's next scene may come while a slow lot's is still awaited. Nobody must skip a tick for that.
     fn for_round(&self, round: Tick) -> (Tick, &Packed<Record>) {
         let earlier = self.earlier.as_ref().filter(|_| self.origin.tick > round);
@@ -98,23 +118,34 @@ impl ProvisionalScenes {
         lot: LotId,
         origin: Origin,
         records: Packed<Record>,
-        known: AssignmentId,
+        known: &Assignment,
     ) {
-        let overtaken = |held: &HeldScene| {
-            if held.origin.node == origin.node {
-                held.origin.tick > origin.tick && now < held.heard + AWAITED_FOR
-            } else {
-                held.origin.assignment > origin.assignment.max(known)
-            }
+        let is_deposed = |it: Origin| {
+            it.assignment <= known.id && !known.of(lot).is_some_and(|assigned| assigned.is_shown_by(it.node))
         };
-        if !self.lots.get(&lot).is_some_and(overtaken) {
-            let before = self.lots.remove(&lot).filter(|held| held.origin.node == origin.node);
-            let earlier = before.and_then(|held| match held.origin.tick < origin.tick {
-                true => Some((held.origin.tick, held.records)),
-                false => held.earlier,
-            });
-            self.lots.insert(lot, HeldScene { origin, heard: now, records, earlier });
+        let overtaken = |held: &HeldScene| match held.origin.node == origin.node {
+            true => held.origin.tick > origin.tick && now < held.heard + AWAITED_FOR,
+            false if is_deposed(held.origin) => false,
+            false => self.has_from_another(now, lot, origin),
+        };
+        if self.lots.get(&lot).is_some_and(overtaken) {
+            return;
         }
+        let before = self.lots.remove(&lot).filter(|held| !is_deposed(held.origin));
+        let kept = before.as_ref().filter(|held| held.has_kept || held.origin.node != origin.node);
+        let kept = kept.and_then(|held| held.keeping_its_inputs(origin.tick, &records));
+        let earlier = before.and_then(|held| match held.origin.tick < origin.tick {
+            true => Some((held.origin.tick, held.records)),
+            false => held.earlier,
+        });
+        let (has_kept, records) = (kept.is_some(), kept.unwrap_or(records));
+        self.lots.insert(lot, HeldScene { origin, heard: now, records, has_kept, earlier });
+    }
+
+    /// Whether another node has lately shown this tick of the lot, or a later one. The first to do so counts.
+    pub fn has_from_another(&self, now: Time, lot: LotId, origin: Origin) -> bool {
+        let held = self.lots.get(&lot).filter(|held| held.origin.node != origin.node);
+        held.is_some_and(|held| held.origin.tick >= origin.tick && now < held.heard + AWAITED_FOR)
     }
 
     /// A new view, if one is due. They come in every `stride`th tick at most. One that a lot was late for is drawn again, just before the next.
@@ -217,6 +248,7 @@ fn turn_of(body: BodyId) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use quayside_cluster::protocol::assignment::LotAssignment;
     use quayside_wire::View;
 
     use super::*;
@@ -231,11 +263,14 @@ mod tests {
             sent.extend(((tick.0 / 10 + u64::from(lot)) % 40 != 0).then_some((at, lot, tick)));
         }
         sent.sort_unstable();
+        let by_lot =
+            (0..12).map(|lot| LotAssignment { owner: NodeId(lot), understudies: Vec::new() }).collect();
+        let known = Assignment { id, by_lot };
         let (mut scenes, mut awaited, mut until, mut wakes) = (ProvisionalScenes::default(), 0, Time(0), 0);
         for &(now, lot, tick) in &sent {
             let record = Record::new(View { body: BodyId(lot.into()), ..View::default() });
             let records = vec![record; usize::from(!random.u8(..).is_multiple_of(64))].into();
-            scenes.hear(now, LotId(lot), Origin { node: NodeId(lot), assignment: id, tick }, records, id);
+            scenes.hear(now, LotId(lot), Origin { node: NodeId(lot), assignment: id, tick }, records, &known);
             let layout = Layout { row_steps: 64, with_heights: false };
             let views = std::iter::from_fn(|| scenes.index(now, schedule, 1, layout)).count();
             if awaited > 1 && now < until {

@@ -20,7 +20,7 @@ pub fn phases(evidence: &Evidence, measured: &[Passage]) -> BTreeMap<Phase, Fini
     let mut done = BTreeMap::<Phase, BTreeMap<Tick, BTreeMap<u16, f64>>>::new();
     for (part, at, event) in evidence.all_events() {
         let (phase, tick) = match (part, event) {
-            (_, &Event::RolledBack { frame, .. }) => (Phase::Predicted, frame),
+            (_, &Event::RolledBack { frame, shown: true, .. }) => (Phase::Predicted, frame),
             (_, &Event::SentFrames { tick, .. }) => (Phase::FramesSent, tick),
             (Address::Log(group, _), &Event::Sealed { tick }) if group != Group::Control => {
                 (Phase::Sealed, tick)

@@ -24,8 +24,10 @@ pub fn figures(evidence: &Evidence, calendar: &Calendar, measured: &[Passage]) -
     let (mut depths, mut passes) = (Vec::new(), FxHashMap::default());
     let events = evidence.events.iter().flat_map(|(&node, events)| events.iter().map(move |it| (node, it)));
     for (node, &Recorded { at, venue_time, ref event }) in events {
-        let Event::RolledBack { frame, lot, depth, late_inputs, .. } = event else { continue };
+        let Event::RolledBack { frame, lot, depth, late_inputs, shown, .. } = event else { continue };
         let Some([any, six_ticks]) = late.get_mut(frame) else { continue };
+        // An owner and its deputy take in the same inputs.
+        let late_inputs = if *shown { &late_inputs[..] } else { &[] };
         *any += late_inputs.iter().skip(1).sum::<u32>();
         *six_ticks += late_inputs.iter().skip(6).sum::<u32>();
         depths.push(f64::from(*depth));

@@ -21,17 +21,26 @@ pub enum Lane {
 pub struct LiveGates(pub Vec<GateId>);
 
 /// A lot's owner to every gate, in each tick of each lane, even if it has nobody to show: that is how a gate
-/// knows that it has heard from everyone.
+/// knows that it has heard from everyone. Its deputy sends those that it is late with.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Scene {
     pub lot: LotId,
-    /// The assignment under which the sender believes that it owns the lot. Only provisional scenes are judged by it.
+    /// The assignment under which the sender believes that it is the owner or the deputy. Only provisional scenes are judged by it.
     pub assignment: AssignmentId,
     pub tick: Tick,
     pub lane: Lane,
     /// Of the bodies that a final scene was drawn from. It is shown only if that is the announced sum.
     pub sum: StateSum,
     pub delta: Delta,
+}
+
+/// Between a lot's owner and its deputy: every gate has been sent this [`Scene`], so the other need not send its own.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shown {
+    pub lot: LotId,
+    pub tick: Tick,
+    /// Of a provisional scene, so that the other can code its next against it.
+    pub delta: Option<Delta>,
 }
 
 /// A director to an understudy: this tick is final, and the lot's owner has not reported it. So send every gate its [`Scene`].

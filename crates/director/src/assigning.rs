@@ -16,11 +16,6 @@ use quayside_cluster::protocol::ids::{AssignmentId, LotId};
 const OWNING: u32 = 3;
 const UNDERSTUDYING: u32 = 1;
 const WHOLE_LOT: u32 = OWNING + (LANES as u32 - 1) * UNDERSTUDYING;
-fn x(bit: u64) -> bool {
-    static X: std::sync::LazyLock<u64> =
-        std::sync::LazyLock::new(|| std::env::var("QX").map_or(0, |it| it.parse().unwrap()));
-    *X & bit != 0
-}
 
 /// How many machines step each lot, if there are so many. Two must agree, so with three one may be dead or slow.
 pub const LANES: usize = 3;
@@ -36,7 +31,8 @@ pub struct Candidate<'a> {
     pub busy: bool,
     /// Some node on its machine has lately been unhealthy.
     pub avoided: bool,
-    /// Its machine [keeps losing time](super::slow_machines). It gives up its lanes to nodes that have no more to do.
+    /// Its machine [keeps losing time](super::slow_machines). It gives up its lanes to nodes that have no more to do, while their
+    /// machines have room.
     pub slow: bool,
     /// It is heard from so seldom that it may have been dead for a second.
     pub dormant: bool,
@@ -107,19 +103,10 @@ impl Assigner<'_> {
         }
 
         let old_owner = old.map(|assigned| assigned.owner);
-        let beside = |node| self.machine_owns.get(&self.machine(node)).copied().unwrap_or(0);
         let burden = |node| {
             // An empty lot is no work, so it stays where it is.
             let stays = Some(node) == old_owner && lot.index() >= self.in_use;
-            (
-                !stays,
-                self.owned(node),
-                if x(2) { beside(node) + u32::from(self.nodes[&node].slow) } else { 0 },
-                if x(2) { self.nodes[&node].slow } else { self.is_slow(node) },
-                Some(node) != old_owner,
-                beside(node),
-                self.load(node),
-            )
+            (!stays, self.owned(node), self.crowding(node), Some(node) != old_owner, self.load(node))
         };
         // Lanes that start together catch up together. A change of owner costs frames, and the order of their
         // heartbeats is no reason for one.
@@ -202,7 +189,9 @@ impl Assigner<'_> {
                 && zones(&mut assigned.nodes().map(|it| if it == understudy { node } else { it })) >= spread
         };
         let helps = |&node: &NodeId| {
-            (self.owned(node), false) < (self.owned(assigned.owner), self.is_slow(assigned.owner))
+            let is_better =
+                self.is_slow(assigned.owner) && self.crowding(node) < self.crowding(assigned.owner);
+            (self.owned(node), false) < (self.owned(assigned.owner), is_better)
                 || assigned.understudies.iter().any(|&understudy| may_replace(node, understudy))
         };
         self.idlest(others.filter(|&node| !self.is_slow(node)).filter(helps))
@@ -245,15 +234,23 @@ impl Assigner<'_> {
         (!self.is_ready(lot, node), !self.nodes[&node].fit)
     }
 
-    fn is_slow(&self, node: NodeId) -> bool {
-        !x(8) && self.nodes[&node].slow && self.can_be_spared(node)
+    /// How many owners its machine has. A slow one counts as having one more, and loses a tie.
+    fn crowding(&self, node: NodeId) -> (u32, bool) {
+        let Candidate { machine, slow, .. } = self.nodes[&node];
+        (self.machine_owns.get(&machine).copied().unwrap_or(0) + u32::from(slow), slow)
     }
 
-    /// Whether the sound machines have room for the lanes of this node's.
+    fn is_slow(&self, node: NodeId) -> bool {
+        self.nodes[&node].slow && self.can_be_spared(node)
+    }
+
+    /// Whether the sound machines have room for the lanes of this node's: they have at most one lot's load more than it has.
+    /// All of a machine's nodes share its network, so one that took more would become slow in turn, however many are idle.
+    /// See `journal/lanes-that-fell-behind.md`.
     fn can_be_spared(&self, node: NodeId) -> bool {
         let load = |machine| self.machine_loads.get(machine).copied().unwrap_or(0);
         let sound: u32 = self.sound.iter().map(load).sum();
-        !x(1) || sound <= (load(&self.machine(node)) + WHOLE_LOT) * self.sound.len() as u32
+        sound <= (load(&self.machine(node)) + WHOLE_LOT) * self.sound.len() as u32
     }
 
     fn is_ready(&self, lot: LotId, node: NodeId) -> bool {
@@ -311,6 +308,8 @@ mod tests {
         /// These two are by machine.
         slow: BTreeSet<u16>,
         zone_of: fn(u16) -> u16,
+        /// By node.
+        machine_of: fn(u16) -> u16,
     }
 
     impl TestCluster {
@@ -320,8 +319,15 @@ mod tests {
 
         fn in_zones(nodes: u16, lots: usize, zone_of: fn(u16) -> u16) -> TestCluster {
             let (assignment, unfit, slow) = Default::default();
-            let mut cluster =
-                TestCluster { assignment, lots, alive: (0..nodes).collect(), unfit, slow, zone_of };
+            let mut cluster = TestCluster {
+                assignment,
+                lots,
+                alive: (0..nodes).collect(),
+                unfit,
+                slow,
+                zone_of,
+                machine_of: |node| node / 2,
+            };
             cluster.settle();
             cluster
         }
@@ -335,12 +341,13 @@ mod tests {
                     self.alive.iter().map(|&node| lots_of(node).map(|(lot, _)| lot).collect()).collect();
                 let nodes = self.alive.iter().zip(&ready).map(|(&node, ready)| {
                     let fit = !self.unfit.contains(&node);
-                    let (machine, avoided) = (MachineId(node / 2), !fit || self.unfit.contains(&(node ^ 1)));
+                    let (machine, avoided) =
+                        (MachineId((self.machine_of)(node)), !fit || self.unfit.contains(&(node ^ 1)));
                     (
                         NodeId(node),
                         Candidate {
                             machine,
-                            zone: ZoneId((self.zone_of)(node / 2).into()),
+                            zone: ZoneId((self.zone_of)(machine.0).into()),
                             fit,
                             busy: false,
                             avoided,
@@ -508,6 +515,46 @@ mod tests {
             cluster.settle();
             cluster.assert_sound();
             assert_eq!(cluster.owned(0) + cluster.owned(1), left, "{:?}", cluster.assignment);
+        }
+    }
+
+    /// Half of the nodes are idle. The seven that are slow have become so one after another.
+    #[test]
+    fn slow_machines_keep_the_lanes_that_would_crowd_the_others() {
+        let (machines, lots) = (15, 27);
+        let mut cluster = TestCluster::of(160, 0);
+        (cluster.machine_of, cluster.lots) = (|node| node % 15, lots);
+        for slow in 0..7 {
+            cluster.slow.insert(slow);
+            cluster.settle();
+        }
+        let count = |nodes: &dyn Fn(&LotAssignment) -> Vec<NodeId>, machine| {
+            cluster.assignment.by_lot.iter().flat_map(nodes).filter(|it| it.0 % machines == machine).count()
+        };
+        let owners = Vec::from_iter((0..machines).map(|machine| count(&|it| vec![it.owner], machine)));
+        let lanes = Vec::from_iter((0..machines).map(|machine| count(&|it| it.nodes().collect(), machine)));
+        assert!(owners.iter().all(|&it| it <= 3) && lanes.iter().all(|&it| it <= 8), "{owners:?} {lanes:?}");
+        assert!(lanes[..7].iter().all(|&it| it <= 5), "{lanes:?}");
+    }
+
+    #[test]
+    fn the_assignment_settles_whichever_machines_are_slow_or_ill_however_full_they_are() {
+        let machines: [fn(u16) -> u16; 3] = [|node| node % 4, |node| node % 6, |node| node % 9];
+        let zones: [fn(u16) -> u16; 2] = [|_| 0, |machine| machine % 3];
+        for (nth, machine_of) in (0..).zip(machines) {
+            for (zone_of, (nodes, lots)) in zones.into_iter().flat_map(|zone_of| {
+                [(9, 2), (12, 4), (12, 9), (18, 18), (36, 5), (36, 11), (72, 7), (72, 19)]
+                    .map(|it| (zone_of, it))
+            }) {
+                let mut cluster =
+                    TestCluster { machine_of, lots, ..TestCluster::in_zones(nodes, 0, zone_of) };
+                cluster.settle();
+                for turn in 0..6 {
+                    cluster.slow = (0..=nth).map(|it| machine_of(turn + it * (1 + turn % 3))).collect();
+                    cluster.unfit = (0..turn % 3).map(|it| (5 * turn + it) % nodes).collect();
+                    cluster.settle();
+                }
+            }
         }
     }
 

@@ -226,7 +226,8 @@ impl Feed {
         shard_inputs.index = whole.then_some(answer.index);
         add(&mut self.batches, &answer.inputs);
         add(&mut self.seen, &answer.inputs);
-        if self.awaited().is_none() {
+        // A lane that is catching up asks long after the seal, and learns nothing of it.
+        if self.awaited().is_none() && pull.first_asked < pull.seal_due + TICK {
             learn(&mut self.usual, now.since(pull.seal_due));
         }
     }
@@ -236,6 +237,11 @@ impl Feed {
         let tick =
             self.aim.filter(|_| self.by_shard.iter().all(|shard_inputs| shard_inputs.pull.is_none()))?;
         Some(absorb(&mut Vec::new(), self.batches.get(&tick).map_or(&[], Vec::as_slice)))
+    }
+
+    /// Whether a tick's last seal usually comes well within so long of its window's close.
+    pub fn seals_by(&self, span: Duration) -> bool {
+        GRACE + self.usual + QUICK_SEAL / 2 < span
     }
 
     /// The last tick that every shard has told it is sealed.

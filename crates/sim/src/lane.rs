@@ -9,25 +9,26 @@ use quayside_cluster::protocol::assignment::LotAssignment;
 use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::finality::{CHECKPOINT_EVERY, LotHash};
 use quayside_cluster::protocol::ids::LotId;
-use quayside_cluster::protocol::message::{CheckpointPart, FetchCheckpointPart, Report, Shown, Survey};
+use quayside_cluster::protocol::message::{CheckpointPart, FetchCheckpointPart, Report, Survey};
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_cluster::{Address, Event};
 use quayside_placement::{SURVEY_EVERY, survey};
 use quayside_rules::HostFault;
-use quayside_wire::Time;
+use quayside_wire::{Schedule, TICK, Time};
 use quayside_world::{Body, BodyId, Ground, Input, MemberHash, StateSum, Straggler, Tick, act_all};
 
-use super::LaneContext;
-use super::Publisher;
 use super::crowd::{self, Crowd};
 use super::feed::{Feed, PORTION};
 use super::halos::Halos;
 use super::history::{History, Stepped};
-use super::provisional::{ProvisionalLane, RIM, RollbackBase};
+use super::provisional::{ProvisionalLane, RIM, RollbackBase, WINDOW_TICKS};
+use super::{LaneContext, Prediction, Publisher};
 
 const FETCH_PATIENCE: Duration = Duration::from_millis(40);
-/// A new owner sends gates this many of the last final ticks, which its predecessor may not have sent.
+/// An owner that is catching up sends gates only so many of the ticks that are final already.
 const SHOW_BACK_TICKS: u64 = 15;
+/// Until this long into its tick, an owner's frame waits for the final scene that it can share a packet with.
+const HELD_FOR_A_FINAL_SCENE: Duration = Duration::from_millis(28);
 
 pub struct FinalLane {
     pub lot: LotId,
@@ -39,9 +40,8 @@ pub struct FinalLane {
     pub role: Role,
     /// An owner's always, and a deputy's while its node has time.
     pub provisional: Option<ProvisionalLane>,
-    /// The last tick whose final state the gates have been sent.
+    /// An owner's: the last tick whose final state the gates have been sent.
     shown: Tick,
-    pub held_since: Option<Time>,
     ground: Arc<Ground>,
     /// The sums that came with the halos of the tick that is being stepped.
     read: Vec<(LotId, StateSum)>,
@@ -105,7 +105,6 @@ impl FinalLane {
             role: Role::Understudy,
             provisional: None,
             shown: from.tick,
-            held_since: None,
             ground: Arc::new(Ground::new(&from.venue)),
             read: Vec::new(),
             phase: Phase::Restoring { expected, hash, ask_at: context.now, tries: 0 },
@@ -137,16 +136,17 @@ impl FinalLane {
         !matches!(self.phase, Phase::Restoring { .. })
     }
 
-    pub fn set_role(&mut self, assigned: &LotAssignment, me: NodeId) {
-        let role = match () {
-            _ if assigned.owner == me => Role::Owner { deputy: assigned.deputy() },
-            _ if assigned.deputy() == Some(me) => Role::Deputy { owner: assigned.owner },
+    pub fn set_role(&mut self, assigned: &LotAssignment, context: &LaneContext) {
+        let role = match context.me {
+            me if assigned.owner == me => Role::Owner { deputy: assigned.deputy() },
+            me if assigned.deputy() == Some(me) => Role::Deputy { owner: assigned.owner },
             _ => Role::Understudy,
         };
-        if !std::mem::replace(&mut self.role, role).is_owner() && role.is_owner() {
-            self.shown = self.done - SHOW_BACK_TICKS;
+        // Its predecessor has sent the ticks that are final, or a director has had them sent.
+        if !std::mem::replace(&mut self.role, role).is_owner() {
+            self.shown = self.done.min(context.footprint_maps.last_final()) - 1;
         }
-        self.feed.set_rank(assigned.nodes().take_while(|&node| node != me).count());
+        self.feed.set_rank(assigned.nodes().take_while(|&node| node != context.me).count());
     }
 
     /// Starts or stops the provisional lane. A deputy that becomes the owner keeps its own, and misses no frame.
@@ -162,45 +162,62 @@ impl FinalLane {
         self.role.is_owner() && self.provisional.as_ref().is_some_and(ProvisionalLane::has_passes)
     }
 
-    pub fn hear_shown(&mut self, tick: Tick) {
-        if tick > self.shown {
-            (self.shown, self.held_since) = (tick, None);
-        }
-    }
-
-    /// An owner sends the gates the final ticks that it has not yet, and says whether there were any.
+    /// An owner sends the gates the final ticks that it has not yet, and says whether there were any. A frame that it holds
+    /// goes with them.
     pub fn show(&mut self, publisher: &mut Publisher, context: &mut LaneContext) -> bool {
-        let wait = super::tune().finals;
-        if self.shown >= self.done || self.role == Role::Understudy {
+        if !self.role.is_owner() || self.shown >= self.done {
             return false;
         }
-        if !self.role.is_owner() {
-            let Some(wait) = wait else { return false };
-            if context.now < *self.held_since.get_or_insert(context.now) + wait {
-                return false;
-            }
-        }
-        self.held_since = None;
         let assignment = context.cluster_state.assignment.id;
-        let back = if self.role.is_owner() { SHOW_BACK_TICKS } else { 0 };
-        let unshown = self.shown.next().max(context.footprint_maps.last_final() - back);
+        let unshown = self.shown.next().max(context.footprint_maps.last_final() - SHOW_BACK_TICKS);
         for Stepped { tick, bodies, sum, .. } in self.history.from(unshown) {
-            if wait.is_some() {
-                publisher.rebase_final(self.lot, *tick, |tick| Some(&**self.history.bodies(tick)?));
-            }
+            publisher.follow_on(self.lot, *tick, |tick| Some(&**self.history.bodies(tick)?));
             publisher.show_summed(self.lot, assignment, *tick, Some(*sum), bodies, context.out);
         }
-        if let Some(other) = self.role.other().filter(|_| wait.is_some_and(|it| !it.is_zero())) {
-            let shown = Shown { lot: self.lot, tick: self.done, delta: None };
-            context.out.send(Address::Sim(other), shown);
-        }
         self.shown = self.done;
+        self.show_frames(Time::NEVER, publisher, context);
         true
     }
 
+    /// Takes the result of a pass.
+    pub fn hold(&mut self, now: Time, prediction: Prediction, schedule: Schedule) {
+        let Some(provisional) = &mut self.provisional else { return };
+        provisional.note_time(prediction.used, prediction.bodies.len(), prediction.ticks);
+        let last_final = if self.role.is_owner() { self.shown } else { self.done };
+        // A gate's round would wait for that final tick anyway. And a lane that is catching up goes as fast as it has packets to spare.
+        let due = match prediction.frame.since(last_final + WINDOW_TICKS) {
+            2.. if self.feed.awaited().is_none() => now + TICK * 3 / 4,
+            1.. if self.feed.seals_by(HELD_FOR_A_FINAL_SCENE) => {
+                schedule.start_of(prediction.frame) + HELD_FOR_A_FINAL_SCENE
+            }
+            _ => now,
+        };
+        match self.role {
+            Role::Owner { .. } => provisional.held.hold_until(due, prediction),
+            _ => provisional.held.hold_for_the_owner(due.max(now), prediction),
+        }
+    }
+
+    /// Sends the gates the frames that are due `by` then, unless the other node that may has been quicker.
+    pub fn show_frames(&mut self, by: Time, publisher: &mut Publisher, context: &mut LaneContext) {
+        let Some(provisional) = &mut self.provisional else { return };
+        let ClusterState { schedule, assignment, .. } = context.cluster_state;
+        while let Some((prediction, is_needed)) = provisional.held.release(by, schedule.tick_at(context.now))
+        {
+            let Prediction { lot, frame, bodies, mut event, .. } = prediction;
+            if let Event::RolledBack { shown, .. } = &mut event {
+                *shown = is_needed;
+            }
+            if is_needed {
+                publisher.show_frame(lot, assignment.id, frame, &bodies, self.role.other(), context.out);
+            }
+            context.out.note(event);
+        }
+    }
+
+    /// A deputy asks for none. Its pass waits for the seal, and so costs the log nothing.
     pub fn preview_due(&self, now: Time, cluster_state: &ClusterState) -> Option<(Tick, Time)> {
-        let provisional =
-            self.provisional.as_ref().filter(|_| self.role.is_owner() || super::tune().previews)?;
+        let provisional = self.provisional.as_ref().filter(|_| self.role.is_owner())?;
         provisional.preview_due(now, cluster_state, &self.feed)
     }
 
@@ -394,13 +411,10 @@ impl FinalLane {
     }
 
     pub fn next_wake(&self) -> Time {
+        let held = self.provisional.as_ref().map_or(Time::NEVER, |it| it.held.next_wake());
         match self.phase {
             Phase::Restoring { ask_at, .. } => ask_at,
-            _ => self
-                .halos
-                .next_wake()
-                .min(self.feed.next_wake())
-                .min(self.held_since.zip(super::tune().finals).map_or(Time::NEVER, |(a, b)| a + b)),
+            _ => self.halos.next_wake().min(self.feed.next_wake()).min(held),
         }
     }
 }

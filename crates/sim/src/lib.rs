@@ -2,11 +2,11 @@
 //! owns or is the deputy of. It keeps nothing on disk. All that it knows, it can get again from the log and a checkpoint.
 
 mod crowd;
-mod deputy;
 mod feed;
 mod footprint_maps;
 mod halo_code;
 mod halos;
+mod held_frames;
 mod history;
 mod lane;
 mod price;
@@ -25,7 +25,6 @@ use quayside_rules::Fitness;
 use quayside_wire::{TICK, Time};
 use quayside_world::{Body, RULES_VERSION, Solver, Tick};
 
-use self::deputy::Deputy;
 use self::feed::Feed;
 use self::footprint_maps::FootprintMaps;
 use self::history::{History, KEPT_TICKS};
@@ -61,30 +60,6 @@ const BEHIND_TICKS: u64 = 15;
 /// Every new lane is, at first. Its node stays ready for as long as any recovery may take.
 const TO_CATCH_UP: Duration = Duration::from_secs(2);
 
-pub struct Tune {
-    provisional: Option<Duration>,
-    finals: Option<Duration>,
-    previews: bool,
-    director: bool,
-    learns: bool,
-    pub x: u64,
-}
-
-pub fn tune() -> &'static Tune {
-    static TUNE: std::sync::LazyLock<Tune> = std::sync::LazyLock::new(|| {
-        let var = |name| std::env::var(name).ok().map(|it| it.parse::<u64>().unwrap());
-        Tune {
-            provisional: var("QP").map(Duration::from_millis),
-            finals: var("QF").map(Duration::from_millis),
-            previews: var("QV").is_some(),
-            director: var("QND").is_none(),
-            learns: var("QL").is_some(),
-            x: var("QX").unwrap_or(0),
-        }
-    });
-    &TUNE
-}
-
 pub struct Sim {
     me: NodeId,
     machine: MachineId,
@@ -100,8 +75,6 @@ pub struct Sim {
     /// from before the last checkpoint.
     retired: Vec<(LotId, History)>,
     publisher: Publisher,
-    deputy: Deputy,
-    riders: BTreeMap<LotId, (Time, Prediction)>,
     solver: Solver,
     /// The version of the cluster state that the lanes were last matched to.
     matched_version: u64,
@@ -151,8 +124,6 @@ impl Sim {
             lanes: BTreeMap::new(),
             retired: Vec::new(),
             publisher: Publisher::default(),
-            deputy: Deputy::default(),
-            riders: BTreeMap::new(),
             solver: Solver::default(),
             matched_version: 0,
             last_pass: LotId(0),
@@ -208,12 +179,10 @@ impl Sim {
             cluster_state.assignment.lots().filter(|(_, assigned)| is_news && assigned.has(me))
         {
             let lane = self.lanes.entry(lot).or_insert_with(|| FinalLane::start(lot, context));
-            lane.set_role(assigned, me);
+            lane.set_role(assigned, context);
         }
         // A deputy's pass takes only a worker that would be idle.
-        let may_deputise = tune().provisional.is_some()
-            && !cluster_state.overloaded
-            && !self.lanes.values().any(FinalLane::owes_passes);
+        let may_deputise = !cluster_state.overloaded && !self.lanes.values().any(FinalLane::owes_passes);
         self.lanes.values_mut().for_each(|lane| lane.predict(now, may_deputise));
         // The whole venue waits for a report, and a frame for its pass. Gates wait for scenes, which are made in the next
         // turn. Halos have most of a tick, and come in the turn after.
@@ -236,6 +205,9 @@ impl Sim {
                 lane.ask_for_preview(context);
             }
         }
+        for lane in self.lanes.values_mut() {
+            lane.show_frames(now, &mut self.publisher, context);
+        }
         // One pass at a time. A worker that is short of time misses frames, and no queue grows.
         let pace @ Pace { stride, .. } = Pace::of(cluster_state, &self.strain);
         if !self.is_passing
@@ -254,32 +226,6 @@ impl Sim {
             context.out.begin(pass);
         }
         unfinished
-    }
-
-    /// Unless the other node that may show the lot has been quicker.
-    fn show_prediction(&mut self, now: Time, mut prediction: Prediction, out: &mut Outbox<Pass>) {
-        let Prediction { lot, frame, .. } = prediction;
-        let lane = self.lanes.get(&lot).filter(|lane| lane.provisional.is_some());
-        let Some((lane, cluster_state)) = lane.zip(self.control.cluster_state()) else { return };
-        // A schedule that restarts plays some frames again.
-        let present = cluster_state.schedule.tick_at(now).next();
-        let is_shown =
-            self.publisher.shown_by_the_other(lot).is_some_and(|it| (frame..=present).contains(&it));
-        if !is_shown {
-            let other = lane.role.other().filter(|_| tune().provisional.is_some_and(|it| !it.is_zero()));
-            self.publisher.show_frame(
-                lot,
-                cluster_state.assignment.id,
-                frame,
-                &prediction.bodies,
-                other,
-                out,
-            );
-        }
-        if let Event::RolledBack { shown, .. } = &mut prediction.event {
-            *shown = !is_shown;
-        }
-        out.note(prediction.event);
     }
 
     /// While its machine cannot run the show's rules. Its lanes start afresh once it can.
@@ -386,13 +332,7 @@ impl Sim {
         let pass = |lane: &FinalLane| Some(lane.provisional.as_ref()?.due(now, pace?, &lane.feed));
         let preview = |lane: &FinalLane| Some(lane.preview_due(now, self.control.cluster_state()?)?.1);
         let passes = self.lanes.values().flat_map(|lane| [pass(lane), preview(lane)]).flatten();
-        let own = [
-            self.next_heartbeat,
-            self.control.next_wake(),
-            self.footprint_maps.next_wake(),
-            self.deputy.next_wake(),
-            self.riders.values().map(|it| it.0).min().unwrap_or(Time::NEVER),
-        ];
+        let own = [self.next_heartbeat, self.control.next_wake(), self.footprint_maps.next_wake()];
         self.lanes.values().map(FinalLane::next_wake).chain(passes).chain(own).min().expect("never empty")
     }
 }
@@ -440,14 +380,8 @@ impl Part for Sim {
             }
             (Address::Sim(node), Message::Shown(shown)) => {
                 let lane = self.lanes.get_mut(&shown.lot).filter(|lane| lane.role.other() == Some(node));
-                if let Some((lane, cluster_state)) = lane.zip(self.control.cluster_state())
-                    && shown.tick <= cluster_state.schedule.tick_at(now).next()
-                {
-                    if shown.delta.is_none() {
-                        lane.hear_shown(shown.tick);
-                    } else {
-                        self.deputy.hear(now, shown.lot, shown.tick);
-                    }
+                if let Some(provisional) = lane.and_then(|lane| lane.provisional.as_mut()) {
+                    provisional.held.hear_shown(shown.tick);
                     self.publisher.hear_shown(shown);
                 }
             }
@@ -474,9 +408,7 @@ impl Part for Sim {
                 self.publisher.resend(gate, resend, history, out);
             }
             // A director that is catching up tells of ticks that the gates have long had.
-            (_, Message::ShowScene(show))
-                if show.tick >= self.footprint_maps.last_final() && tune().director =>
-            {
+            (_, Message::ShowScene(show)) if show.tick >= self.footprint_maps.last_final() => {
                 let history = |lot, tick| Some(&**self.lanes.get(&lot)?.history.bodies(tick)?);
                 self.publisher.show_for_the_owner(show, history, out);
             }
@@ -491,34 +423,14 @@ impl Part for Sim {
         prediction.used = used;
     }
 
-    fn finish(&mut self, now: Time, prediction: Prediction, out: &mut Outbox<Pass>) {
+    fn finish(&mut self, now: Time, prediction: Prediction, _: &mut Outbox<Pass>) {
         self.is_passing = false;
         self.strain.end_pass(now, prediction.used, self.lanes.values().filter(|it| it.owes_passes()).count());
-        let Some(FinalLane { role, provisional: Some(provisional), .. }) =
-            self.lanes.get_mut(&prediction.lot)
-        else {
-            return;
-        };
-        provisional.note_time(prediction.used, prediction.bodies.len(), prediction.ticks);
-        let is_owner = role.is_owner();
-        let due = if !is_owner {
-            self.deputy.hold(now, prediction)
-        } else {
-            let (done, schedule) =
-                (self.lanes[&prediction.lot].done, self.control.cluster_state().unwrap().schedule);
-            let behind = prediction.frame.since(done);
-            if tune().x & 4 != 0 && behind > provisional::WINDOW_TICKS {
-                let until = if behind > provisional::WINDOW_TICKS + 1 && tune().x & 16 != 0 {
-                    now + TICK * 3 / 4
-                } else {
-                    schedule.start_of(prediction.frame) + Duration::from_millis(28)
-                };
-                self.riders.insert(prediction.lot, (until, prediction)).map(|it| it.1)
-            } else {
-                Some(prediction)
-            }
-        };
-        due.into_iter().for_each(|prediction| self.show_prediction(now, prediction, out));
+        if let Some((lane, cluster_state)) =
+            self.lanes.get_mut(&prediction.lot).zip(self.control.cluster_state())
+        {
+            lane.hold(now, prediction, cluster_state.schedule);
+        }
     }
 
     fn wake(&mut self, now: Time, out: &mut Outbox<Pass>) {
@@ -530,15 +442,6 @@ impl Part for Sim {
             .is_some_and(|cluster_state| self.run_lanes(now, &cluster_state, out));
         if !self.fitness.is_fit() {
             self.drop_lanes();
-        }
-        let has_scenes = out.messages.iter().any(|(_, it)| matches!(it, Message::Scene(_)));
-        for (_, (_, prediction)) in
-            Vec::from_iter(self.riders.extract_if(.., |_, (due, _)| has_scenes || *due <= now))
-        {
-            self.show_prediction(now, prediction, out);
-        }
-        while let Some(prediction) = self.deputy.release(now, &self.publisher) {
-            self.show_prediction(now, prediction, out);
         }
         self.note_progress(now, out);
         let needed = self.lanes.values().filter_map(FinalLane::needs_footprint_map).min();

@@ -12,6 +12,7 @@ use quayside_world::{Body, BodyId, Ground, Tick, units};
 
 use super::LaneContext;
 use super::feed::Feed;
+use super::held_frames::HeldFrames;
 use super::price::Price;
 use super::rollback::Pass;
 use super::strain::Strain;
@@ -60,6 +61,7 @@ pub struct ProvisionalLane {
     /// Frames in a row in which the lot had nobody, and expected nobody.
     empty_frames: u64,
     pub price: Price,
+    pub held: HeldFrames,
 }
 
 /// The last final state of a lot, and its rim as the lot's own lane stepped it. The neighbours' results for
@@ -83,6 +85,7 @@ impl ProvisionalLane {
             frame: None,
             empty_frames: EMPTY_FRAMES - FIRST_EMPTY_FRAMES,
             price: Price::default(),
+            held: HeldFrames::default(),
         }
     }
 

@@ -30,15 +30,9 @@ pub struct Publisher {
     resent: BTreeMap<(Tick, LotId, bool), Scene>,
     /// The last tick of each lot that this node has shown in its owner's place.
     shown_for_the_owner: BTreeMap<LotId, Tick>,
-    others: BTreeMap<LotId, Other>,
+    /// Of the provisional scenes of the other node that may show a lot.
+    others: BTreeMap<LotId, Decoder<Tick>>,
     codec: Codec,
-}
-
-/// The provisional scenes of the other node that may show a lot.
-#[derive(Debug, Default)]
-struct Other {
-    shown: Option<Tick>,
-    decoder: Decoder<Tick>,
 }
 
 #[derive(Debug, Default)]
@@ -89,6 +83,7 @@ impl Publisher {
     ) -> Option<Delta> {
         let (lane, sum) = sum.map_or((Lane::Provisional, StateSum::default()), |sum| (Lane::Final, sum));
         let gates = self.gates();
+        self.others.retain(|&lot, _| self.last_shown.contains_key(&(lot, Lane::Provisional)));
         self.last_shown.retain(|&(_, of), shown| of != lane || tick.since(shown.tick) <= LINGER_TICKS);
         if gates.is_empty() {
             return None;
@@ -120,18 +115,15 @@ impl Publisher {
             return;
         };
         let bodies = &self.last_shown[&(lot, Lane::Provisional)].bodies;
-        self.others.entry(lot).or_default().decoder.keep(bodies.clone());
+        self.others.entry(lot).or_default().keep(bodies.clone());
         let stands_alone = (tick.0 + u64::from(lot.0)).is_multiple_of(TOLD_WHOLE_EVERY);
         let delta = if stands_alone { self.codec.encode(&Bodies::default(), bodies) } else { delta };
-        out.send(Address::Sim(other), Shown { lot, tick, delta: Some(delta) });
+        out.send(Address::Sim(other), Shown { lot, tick, delta });
     }
 
     /// The gates have that scene, so this node's next is coded against it. If it cannot be read, the next stands alone.
     pub(super) fn hear_shown(&mut self, Shown { lot, tick, delta }: Shown) {
-        let Some(delta) = delta else { return };
-        let other = self.others.entry(lot).or_default();
-        other.shown = Some(tick);
-        let decoded = other.decoder.hear(&mut self.codec, tick, delta);
+        let decoded = self.others.entry(lot).or_default().hear(&mut self.codec, tick, delta);
         let is_unread = decoded.is_empty();
         let (tick, bodies) = decoded.into_iter().max_by_key(|it| it.0).unwrap_or((tick, Bodies::default()));
         let base = self.last_shown.entry((lot, Lane::Provisional)).or_default();
@@ -140,12 +132,8 @@ impl Publisher {
         }
     }
 
-    /// The last frame that the lot's owner has shown, if this node is its deputy, or the other way round.
-    pub(super) fn shown_by_the_other(&self, lot: LotId) -> Option<Tick> {
-        self.others.get(&lot)?.shown
-    }
-
-    pub(super) fn rebase_final<'a>(
+    /// Before a final scene. If another node has shown the ticks before, it is coded against those, which `history` gives.
+    pub(super) fn follow_on<'a>(
         &mut self,
         lot: LotId,
         tick: Tick,
@@ -153,8 +141,8 @@ impl Publisher {
     ) {
         let base = self.last_shown.entry((lot, Lane::Final)).or_default();
         if base.tick.next() != tick {
-            let views = |back| final_views(history(tick - back).unwrap_or_default());
-            (base.tick, base.bodies) = (tick - 1, Bodies::default().then(views(2)).then(views(1)));
+            let before = history(tick - 2).zip(history(tick - 1));
+            (base.tick, base.bodies) = (tick - 1, before.map(final_base).unwrap_or_default());
         }
     }
 
@@ -209,9 +197,8 @@ impl Publisher {
         if let Some(scene) = self.resent.get(&(tick, lot, has_base)).filter(|it| it.sum == sum) {
             return Some(scene.clone());
         }
-        // With the ticks before, these are the very bases that the owner's scenes name.
-        let views = |back| final_views(history(lot, tick - back).unwrap_or_default());
-        let before = nobody.then(views(2)).then(views(1));
+        let before = |back| history(lot, tick - back).unwrap_or_default();
+        let before = final_base((before(2), before(1)));
         let delta =
             self.codec.encode(if has_base { &before } else { &nobody }, &before.then(final_views(bodies)));
         let scene = Scene { lot, assignment: AssignmentId::default(), tick, lane: Lane::Final, sum, delta };
@@ -239,6 +226,11 @@ impl Publisher {
         }
         out.send(Address::Gate(gate), reply);
     }
+}
+
+/// From a lot's bodies in two ticks, the very scene that was shown of the second, whoever showed it.
+fn final_base((first, second): (&[Body], &[Body])) -> Bodies {
+    Bodies::default().then(final_views(first)).then(final_views(second))
 }
 
 fn final_views(bodies: &[Body]) -> Vec<Record> {

@@ -1,6 +1,6 @@
 //! How long ticks stay late after one fault, in a scale model of an oversold house whose sim machines are short of packets.
 //!
-//!     cargo run --profile hunt --example catching_up [SEEDS] [PACKET_US] [LOTS]
+//!     cargo run --profile hunt --example catching_up [SEEDS] [PACKET_US] [LOTS] [SEEDS_TO_SKIP]
 
 use std::time::Duration;
 

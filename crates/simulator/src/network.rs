@@ -47,9 +47,7 @@ impl Uplink {
         let (kilobytes, more) = match message {
             Message::Scene(scene) => (if scene.delta.stands_alone() { 20 } else { 3 }, self.more_gates),
             Message::Halo(halo) => (if halo.base.is_none() { 15 } else { 6 }, 0),
-            Message::Shown(shown) => {
-                (shown.delta.as_ref().map_or(0, |it| if it.stands_alone() { 20 } else { 3 }), 0)
-            }
+            Message::Shown(shown) => (if shown.delta.stands_alone() { 20 } else { 3 }, 0),
             Message::Inputs(_) | Message::Preview(_) => (5, 0),
             _ => (0, 0),
         };

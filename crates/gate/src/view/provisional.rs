@@ -78,7 +78,7 @@ impl HeldScene {
             while held.next_if(|old| old.body() < new.body()).is_some() {}
             let old = held.next_if(|old| old.body() == new.body()).filter(|old| new.lacks_an_input_of(old));
             if let Some(old) = old.map(|old| old.aged(tick.since(self.origin.tick)))
-                && TICK * old.age().into() <= INPUT_WINDOW
+                && TICK * old.age().into() < INPUT_WINDOW + TICK / 2
             {
                 kept.get_or_insert_with(|| next.to_vec())[nth] = old;
             }
@@ -250,8 +250,59 @@ fn turn_of(body: BodyId) -> usize {
 mod tests {
     use quayside_cluster::protocol::assignment::LotAssignment;
     use quayside_wire::View;
+    use quayside_world::InputNumber;
 
     use super::*;
+
+    /// Node 0 owns the lot, and node 1 is its deputy. Each scene has one body, as far east as its sender's number.
+    struct OneLot(ProvisionalScenes, Assignment);
+
+    impl OneLot {
+        fn new() -> OneLot {
+            let by_lot = vec![LotAssignment { owner: NodeId(0), understudies: vec![NodeId(1), NodeId(2)] }];
+            OneLot(ProvisionalScenes::default(), Assignment { id: AssignmentId(1), by_lot })
+        }
+
+        /// Returns whose record is then held, its last input, and its age.
+        fn hear(&mut self, node: u16, tick: u64, last_input: u8) -> (u32, u32, u8) {
+            let mut record = Record::new(View { body: BodyId(1), x: node.into(), ..View::default() });
+            record.0[13] = last_input;
+            let origin = Origin { node: NodeId(node), assignment: AssignmentId(1), tick: Tick(tick) };
+            self.0.hear(Time(0), LotId(0), origin, vec![record].into(), &self.1);
+            let held = self.0.lots[&LotId(0)].records[0];
+            (held.view().x, held.last_input(InputNumber(0)).0, held.age())
+        }
+    }
+
+    #[test]
+    fn of_an_owners_scene_and_its_deputys_the_first_is_shown() {
+        let mut lot = OneLot::new();
+        let heard = [(0, 1), (1, 1), (1, 2), (1, 3), (0, 2), (0, 3), (0, 4)];
+        assert_eq!(heard.map(|(node, tick)| lot.hear(node, tick, 0).0), [0, 0, 1, 1, 1, 1, 0]);
+    }
+
+    #[test]
+    fn a_deposed_owners_scene_gives_way_to_its_successors_of_the_same_tick() {
+        let mut lot = OneLot::new();
+        lot.hear(0, 1, 9);
+        lot.1 = Assignment {
+            id: AssignmentId(2),
+            by_lot: vec![LotAssignment { owner: NodeId(1), understudies: vec![NodeId(2)] }],
+        };
+        assert_eq!(lot.hear(1, 1, 5), (1, 5, 0));
+    }
+
+    /// Until its tick has closed, by when an input that only a preview had may have been refused.
+    #[test]
+    fn an_input_that_was_shown_stays_so_though_the_next_sender_lacks_it() {
+        let mut lot = OneLot::new();
+        lot.hear(0, 1, 5);
+        assert_eq!(
+            [(2, 4), (3, 4), (4, 5)].map(|(tick, input)| lot.hear(1, tick, input)),
+            [(0, 5, 1), (0, 5, 2), (1, 5, 0)]
+        );
+        assert_eq!([(13, 4), (14, 4)].map(|(tick, input)| lot.hear(0, tick, input)), [(1, 5, 9), (0, 4, 0)]);
+    }
 
     /// Lots are late at random, and now and then one falls silent or has nobody in it.
     #[test]

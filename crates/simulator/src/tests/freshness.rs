@@ -75,6 +75,21 @@ fn an_input_that_slow_disks_have_yet_to_sync_is_in_a_pass_within_30_ms() {
     assert!(show.longest_missing < ms(30), "an input was missing for {:?}", show.longest_missing);
 }
 
+/// The stalls are too short for the owner to be taken for dead.
+#[test]
+fn no_frame_is_late_for_an_owner_that_stalls() {
+    let with = |part, stall_ms| {
+        let script =
+            Script::in_weather(6, vec![Steal { from: Tenant::Part(part), stall_ms, gap_ms: 1500..1600 }], 1);
+        play(&Script { sizing: Sizing { largest_lot: 200 }, length: ms(8000), ..script }).unwrap()
+    };
+    let calm = with(Address::Archive(ArchiveId(0)), 1..2);
+    let show = with(Address::Sim(calm.assignment.by_lot[0].owner), 110..120);
+    let latest = show.passages.iter().map(|it| it.scenes[0]).max().unwrap();
+    assert!(latest < ms(40), "gates had a frame after {latest:?}");
+    assert!(calm.frames_of_deputies <= 2 && show.frames_of_deputies >= 3, "{}", show.frames_of_deputies);
+}
+
 /// One gate of three stalls again and again.
 fn with_a_stalling_gate(delay_ms: Range<u64>, stall_ms: u64, gap_ms: u64) -> Vec<Summary> {
     let steal =

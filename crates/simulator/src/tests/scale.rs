@@ -72,6 +72,15 @@ fn when_every_count_doubles_so_does_each_kind_of_message_but_for_a_few_products(
     }
 }
 
+#[test]
+fn where_seals_are_slow_to_come_a_frames_scene_shares_a_packet_with_a_final_one() {
+    let mut model = Model::open(&Plan { players: 600, step_us: 4000, pass_ms: 5, ..short_of_packets() });
+    let report = model.run_for(SECOND);
+    println!("{report}");
+    let scenes = report.sent["Scene"];
+    assert!(10 * scenes.writes < 6 * scenes.messages && report.late_ticks() == 0, "{scenes:?}");
+}
+
 /// Packets are so dear that the sim nodes' machines are as busy as with 100,000 players.
 fn short_of_packets() -> Plan {
     Plan { packet_us: 70, ..venue(1) }

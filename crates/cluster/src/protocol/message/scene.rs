@@ -21,7 +21,7 @@ pub enum Lane {
 pub struct LiveGates(pub Vec<GateId>);
 
 /// A lot's owner to every gate, in each tick of each lane, even if it has nobody to show: that is how a gate
-/// knows that it has heard from everyone. Its deputy sends those that it is late with.
+/// knows that it has heard from everyone. Its deputy sends the provisional ones that it is late with.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Scene {
     pub lot: LotId,
@@ -34,13 +34,13 @@ pub struct Scene {
     pub delta: Delta,
 }
 
-/// Between a lot's owner and its deputy: every gate has been sent this [`Scene`], so the other need not send its own.
+/// Between a lot's owner and its deputy: every gate has been sent this provisional [`Scene`], so the other need not send its own.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Shown {
     pub lot: LotId,
     pub tick: Tick,
-    /// Of a provisional scene, so that the other can code its next against it.
-    pub delta: Option<Delta>,
+    /// So that the other can code its next against it.
+    pub delta: Delta,
 }
 
 /// A director to an understudy: this tick is final, and the lot's owner has not reported it. So send every gate its [`Scene`].

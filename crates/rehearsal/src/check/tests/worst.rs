@@ -21,6 +21,7 @@ fn a_missing_input_is_told_with_its_own_lots_passes_and_the_threads_on_its_way_t
             depth: 0,
             late_inputs: Vec::new(),
             stepped: 20,
+            shown: true,
         };
         show.note(SIMS[usize::from(lot)], at_s, pass);
     }

@@ -30,8 +30,9 @@ fn start(top: &Path, config: &Config, name: &str) -> Vec<Launcher> {
             if restored.exists() {
                 copy(&restored, &home.disk(part));
             }
-            launcher.start(part).unwrap();
         }
+        // Only now, as each part reads the moves in every replica's folder.
+        config.parts_on(machine).for_each(|part| launcher.start(part).unwrap());
         launcher
     };
     config.machines().into_iter().map(boot).collect()

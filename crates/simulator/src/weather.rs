@@ -120,7 +120,11 @@ impl Stolen {
     }
 
     pub fn add(&mut self, stall: Range<Duration>) {
-        *self = Stolen::in_order(self.0.drain(..).chain([stall]).collect());
+        self.add_all(Stolen(vec![stall]));
+    }
+
+    pub fn add_all(&mut self, more: Stolen) {
+        *self = Stolen::in_order(self.0.drain(..).chain(more.0).collect());
     }
 
     fn in_order(mut stalls: Vec<Range<Duration>>) -> Stolen {

@@ -19,6 +19,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quayside_cluster::Address;
+use quayside_cluster::protocol::address::ShardId;
 use rand::SeedableRng;
 use rayon::prelude::*;
 
@@ -36,6 +37,8 @@ use crate::weather::Stolen;
 const OPENS_FOR: Duration = Duration::from_millis(1500);
 /// Parts learn what is usual, so costs then come on in steps.
 const RAMP: (u32, Duration) = (5, Duration::from_millis(300));
+/// From one of a shard's bad spells to its next.
+const SPELL_EVERY: Duration = Duration::from_millis(3500);
 /// The longest that a model can run after that.
 pub const LONGEST_RUN: Duration = Duration::from_secs(60);
 
@@ -90,12 +93,37 @@ impl Model {
         self.processes.iter_mut().filter(|it| it.machine == machine).for_each(|it| it.pause(pause.clone()));
     }
 
+    fn begin_spell(&mut self, shard: ShardId) {
+        let Some(machine) = self.processes.iter().find(|it| it.leads(shard)).map(|it| it.machine) else {
+            return;
+        };
+        let during = self.now..self.now + Duration::from_millis(self.plan.spell_ms.into());
+        if self.plan.spell_percent == 100 {
+            return self.pause(machine, during.end - during.start);
+        }
+        let rng = &mut SimRng::seed_from_u64(self.plan.seed ^ self.now.as_micros() as u64);
+        let on_it = self.processes.iter_mut().filter(|it| it.machine == machine);
+        for stolen in on_it.flat_map(|it| &mut it.stolen).chain([&mut self.interfaces[machine].stolen]) {
+            stolen.add_all(Stolen::at_random(
+                f64::from(self.plan.spell_percent) / 100.0,
+                during.clone(),
+                rng,
+            ));
+        }
+    }
+
     /// Runs on, and tells of that span alone.
     pub fn run_for(&mut self, span: Duration) -> Report {
         self.processes.iter_mut().for_each(Process::reset_counts);
         self.interfaces.iter_mut().for_each(|it| it.counts = Default::default());
         let from = self.now;
-        self.advance(span, &Costs::of(&self.plan, 1.0));
+        let mut shards = Vec::from_iter(self.plan.layout().shards()).into_iter().cycle();
+        while self.plan.spell_ms > 0 && self.now < from + span {
+            self.begin_spell(shards.next().expect("there is a shard"));
+            let until_the_next = (SPELL_EVERY / u32::from(self.plan.shards)).min(from + span - self.now);
+            self.advance(until_the_next, &Costs::of(&self.plan, 1.0));
+        }
+        self.advance(from + span - self.now, &Costs::of(&self.plan, 1.0));
         Report::of(self, from..self.now)
     }
 

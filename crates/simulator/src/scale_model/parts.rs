@@ -41,7 +41,7 @@ pub enum Logic {
 
 /// A part whose jobs are done as they begin, to learn how long they take.
 pub struct Timed<P: Part> {
-    part: P,
+    pub part: P,
     /// With when each is over.
     done: Vec<(Duration, P::Done)>,
     workers_free: BTreeMap<usize, Duration>,

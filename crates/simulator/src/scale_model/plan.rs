@@ -66,6 +66,12 @@ pub struct Plan {
     /// Except these, which lose half. Machines are numbered from 0: the log's, the sim nodes', the gates'.
     #[arg(long, value_delimiter = ',')]
     pub slow_machines: Vec<usize>,
+    /// Bad spells: every 3.5 s the machine of each shard's leader loses more of its time, for so many milliseconds.
+    #[arg(long, default_value_t = 0)]
+    pub spell_ms: u16,
+    /// How much more, in percent. At 100 a spell is one stall.
+    #[arg(long, default_value_t = 50, value_parser = value_parser!(u8).range(1..=100))]
+    pub spell_percent: u8,
     /// So many players in a thousand are at any gate, and not at one whose home shards have their body.
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u16).range(0..=1000))]
     pub strays_per_mille: u16,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_cluster::permissions::Permissions;
+use quayside_cluster::protocol::address::{Group, ShardId};
 use quayside_cluster::protocol::delta::Codec;
 use quayside_cluster::protocol::message::{MessageTag, Submit};
 use quayside_cluster::{Address, Event, Message, Outbox};
@@ -33,7 +34,7 @@ pub struct Process {
     pub paused_until: Duration,
     logic: Logic,
     /// Of its own thread, and of its workers.
-    stolen: [Stolen; 2],
+    pub stolen: [Stolen; 2],
     inbox: Vec<Packet>,
     unread: Unread<Submit>,
     permissions: Permissions,
@@ -81,6 +82,11 @@ impl Process {
 
     pub fn gate(&self) -> Option<&StandIn> {
         if let Logic::Gate(gate) = &self.logic { Some(gate) } else { None }
+    }
+
+    pub fn leads(&self, shard: ShardId) -> bool {
+        matches!((self.me, &self.logic), (Address::Log(group, _), Logic::Log(replica, _))
+            if group == Group::Shard(shard) && replica.part.leads())
     }
 
     pub fn passes(&self) -> Option<&Passes> {

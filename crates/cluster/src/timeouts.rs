@@ -19,7 +19,7 @@ pub const GATHER_FOR: Duration = Duration::from_micros(700);
 pub const LAST_CALL: Duration = Duration::from_millis(2);
 /// From a batch's leaving its gate until the leader has decided it.
 pub const ON_ITS_WAY_FOR: Duration = Duration::from_micros(2_500);
-/// A window closes as a frame starts. This long after that the last batch is in, and leaders send owners their previews.
+/// A window closes as a frame starts. This long after that the last batch is in, and replicas send owners their previews.
 pub const PREVIEW_AFTER: Duration = GATHER_FOR.saturating_add(ON_ITS_WAY_FOR);
 /// A tick is sealed this long after its window closes, for an input that reached its gate just inside it.
 pub const GRACE: Duration = Duration::from_millis(8);
@@ -51,8 +51,6 @@ pub const BACKLOGGED_RESEND_AFTER: Duration = Duration::from_millis(400);
 pub const BACKLOG_BELIEVED_FOR: Duration = Duration::from_millis(350);
 /// And for this long it limits its retries.
 pub const RETRIES_LIMITED_FOR: Duration = Duration::from_secs(1);
-/// It does so too if a leader is replaced this soon after the one before.
-pub const SHORT_LIVED_LEADER: Duration = Duration::from_millis(250);
 
 const _: () = {
     assert!(

@@ -338,10 +338,7 @@ impl Frontend {
             (Address::Log(Group::Shard(shard), _), Message::Backlogged(_)) => {
                 ingress.hear_backlogged(now, shard)
             }
-            (Address::Log(group, _), Message::NotLeader(NotLeader { leader: Some(leader) })) => match group {
-                Group::Control => sessions.pending.follow(leader),
-                Group::Shard(shard) => ingress.follow(shard, leader),
-            },
+            (_, Message::NotLeader(NotLeader { leader: Some(leader) })) => sessions.pending.follow(leader),
             (Address::Log(Group::Control, replica), Message::SessionReply(session_reply)) => {
                 sessions.pending.follow(replica);
                 sessions.hear_session_reply(session_reply, context, connections);

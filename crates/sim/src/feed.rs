@@ -182,7 +182,7 @@ impl Feed {
                 shard_inputs.preview = shard_inputs.index.filter(|_| !covers.is_empty()).map(pull);
             }
             if let Some(pull) = shard_inputs.preview.as_mut().filter(|pull| context.now >= pull.again) {
-                // If the leader has stalled, a follower still has most of a tick's inputs.
+                // If the leader has stalled, a follower has been sent the same inputs.
                 let (replica, again) = match std::mem::replace(&mut pull.tries, 1) {
                     0 => (shard_inputs.source.leader(), context.now.max(starts) + ASK_ANOTHER),
                     _ => (shard_inputs.source.replica(0), Time::NEVER),

@@ -1,9 +1,9 @@
-//! How much a gate asks of a shard that has said that it is backlogged, or whose leaders do not last.
+//! How much a gate asks of a shard that has said that it is backlogged.
 //!
 //! An input that can still be accepted is always sent, once. Anything else is a *retry*: a resend, or an input that can only be
 //! refused. Retries are paid for with answers, so the slower the shard is, the fewer it is sent.
 
-use quayside_cluster::timeouts::{BACKLOG_BELIEVED_FOR, RETRIES_LIMITED_FOR, SHORT_LIVED_LEADER};
+use quayside_cluster::timeouts::{BACKLOG_BELIEVED_FOR, RETRIES_LIMITED_FOR};
 use quayside_wire::Time;
 
 /// Any answer earns this fraction of a retry. The answer to a retry earns a whole one more, so while the shard answers them
@@ -15,32 +15,14 @@ const MOST_SAVED: usize = 4096 * ANSWERS_FOR_A_RETRY;
 pub struct Backpressure {
     /// When the shard last said so.
     warned: Time,
-    /// When retries were last found to need limiting.
-    limited: Time,
-    /// When the gate last had to turn to another leader.
-    redirected: Time,
     /// In those fractions.
     credit: usize,
 }
 
 impl Backpressure {
     pub fn warn(&mut self, now: Time) {
-        self.warned = now;
-        self.limit(now);
-    }
-
-    /// A leader that is sent too much may be voted out before it can say so. If each successor were then sent everything
-    /// again, it would go the same way.
-    pub fn note_redirect(&mut self, now: Time) {
-        if now < self.redirected + SHORT_LIVED_LEADER {
-            self.limit(now);
-        }
-        self.redirected = now;
-    }
-
-    fn limit(&mut self, now: Time) {
         self.credit = if self.limits(now) { self.credit } else { 0 };
-        self.limited = now;
+        self.warned = now;
         // Or a gate that has only retries to send would never earn one.
         self.earn(true);
     }
@@ -53,7 +35,7 @@ impl Backpressure {
 
     #[inline]
     pub fn limits(&self, now: Time) -> bool {
-        now < self.limited + RETRIES_LIMITED_FOR
+        now < self.warned + RETRIES_LIMITED_FOR
     }
 
     #[inline]

@@ -1,13 +1,16 @@
-//! Carries inputs to one shard's leader, and goes on until each has its answer.
+//! Carries inputs to one shard, and goes on until each has its answer.
+//!
+//! The backend sends each batch to every replica, so a new leader needs nothing sent again. And a leader that is silent is
+//! far more often stalled than without what it was sent. So an input is sent again only on a sign that it is lost.
 
 use std::time::Duration;
 
+use quayside_cluster::Address;
 use quayside_cluster::protocol::address::{Group, ReplicaId, ShardId};
 use quayside_cluster::protocol::ids::Epoch;
 use quayside_cluster::protocol::message::{Submit, Submitted};
-use quayside_cluster::timeouts::BACKLOGGED_RESEND_AFTER;
+use quayside_cluster::timeouts::{BACKLOGGED_RESEND_AFTER, INTAKE_KEEPS_FOR};
 use quayside_cluster::token_bucket::TokenBucket;
-use quayside_cluster::{Address, Layout};
 use quayside_wire::{INPUT_WINDOW, MAX_LEAD_TICKS, Refusal, TICK, Time};
 use quayside_world::{BodyId, Input, InputNumber};
 use rustc_hash::FxHashMap;
@@ -16,11 +19,6 @@ use super::backpressure::Backpressure;
 use crate::Out;
 use crate::prefetch::prefetch;
 
-/// A leader that has answered nothing for this long may be gone, so the other replicas are asked.
-const SUSPECT_AFTER: Duration = Duration::from_millis(20);
-/// They are also given the inputs whose windows close within this long. A new leader seals what is overdue
-/// as it becomes leader, before a gate could know to send it anything.
-const URGENT_WITHIN: Duration = Duration::from_millis(25);
 const CHECK_EVERY: Duration = Duration::from_millis(10);
 /// There is then far more to look through, and no hurry.
 const BACKLOGGED_CHECK_EVERY: Duration = Duration::from_millis(50);
@@ -30,6 +28,8 @@ const RESEND_AFTER: Duration = Duration::from_millis(50);
 const SLOWEST_USUAL_ANSWER: Duration = Duration::from_millis(80);
 const ANSWERS_AVERAGED: u64 = 32;
 const MOST_RESENT: usize = 4096;
+/// With no such sign, so many are sent again all the same. Their answers show whether the rest were lost.
+const MOST_IN_A_PROBE: usize = 8;
 /// Each may be a packet off the beat. A lost batch needs one, and a slow leader would draw one with every check.
 type Resends = TokenBucket<20, 8>;
 /// The log leaves some inputs of a hostile player unanswered, and those must not fill the room that others
@@ -54,27 +54,27 @@ struct Unanswered {
     submitted: Submitted,
     arrived: Time,
     sent: Time,
-    /// When it is to be given to the followers, if the leader is suspect by then.
-    urgent: Time,
     is_retry: bool,
 }
 
 #[derive(Debug)]
 pub struct Relay {
-    layout: Layout,
     group: Group,
+    /// The replica that last answered, and when it first and last did.
     leader: ReplicaId,
-    /// The leader has changed, so the old one has dropped whatever it was sent.
-    redirected: bool,
+    led_since: Time,
+    last_answer: Time,
     unanswered: FxHashMap<(BodyId, InputNumber), Unanswered>,
     /// How many of those are each body's. It is empty until they are so many that a share could be too large.
     shares: FxHashMap<BodyId, usize>,
     batch: Vec<Submitted>,
-    /// Since when there has been something to answer, and no answer.
-    waiting_since: Time,
-    last_answer: Time,
     /// Inputs are answered in order, but for those that are sent again. So those that came before this have been.
     answered_through: Time,
+    /// When the oldest arrived of those that were answered since the last check. Some are answered out of turn, so only this
+    /// shows how far the leader has got.
+    oldest_answered: Option<Time>,
+    /// What was last sent before this, and has no answer, has been lost.
+    lost_before: Time,
     usual_answer_us: u64,
     next_check: Time,
     resends: Resends,
@@ -82,18 +82,18 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub fn new(layout: Layout, shard: ShardId) -> Relay {
+    pub fn new(shard: ShardId) -> Relay {
         Relay {
-            layout,
             group: Group::Shard(shard),
             leader: ReplicaId(0),
-            redirected: false,
+            led_since: Time::default(),
+            last_answer: Time::default(),
             unanswered: FxHashMap::default(),
             shares: FxHashMap::default(),
             batch: Vec::new(),
-            waiting_since: Time::default(),
-            last_answer: Time::default(),
             answered_through: Time::default(),
+            oldest_answered: None,
+            lost_before: Time::default(),
             usual_answer_us: 0,
             next_check: Time::default(),
             resends: Resends::default(),
@@ -124,22 +124,16 @@ impl Relay {
         (!self.is_idle()).then_some(self.answered_through)
     }
 
-    pub fn submit(&mut self, arrived: Time, window_closes: Time, submitted: Submitted) {
+    pub fn submit(&mut self, arrived: Time, submitted: Submitted) {
         // A run is one retry.
         let is_absorbed = self.batch.last_mut().is_some_and(|last| last.absorb(&submitted));
         let is_retry = submitted.objection.is_some() && !is_absorbed;
-        let urgent = if submitted.objection.is_some() { Time::NEVER } else { window_closes - URGENT_WITHIN };
         self.backpressure.spend(is_retry.into());
         if self.is_idle() {
-            (self.waiting_since, self.next_check) = (arrived, arrived + SUSPECT_AFTER);
-            self.answered_through = arrived;
+            (self.answered_through, self.next_check) = (arrived, arrived + RESEND_AFTER);
         }
         let key = (submitted.input.body, submitted.input.number);
-        if self
-            .unanswered
-            .insert(key, Unanswered { submitted, arrived, sent: arrived, urgent, is_retry })
-            .is_none()
-        {
+        if self.unanswered.insert(key, Unanswered { submitted, arrived, sent: arrived, is_retry }).is_none() {
             self.count_share(key.0);
         }
         self.batch.extend((!is_absorbed).then_some(submitted));
@@ -172,46 +166,29 @@ impl Relay {
         release(&mut self.shares, body);
         self.backpressure.earn(input.is_retry);
         self.answered_through = self.answered_through.max(input.arrived);
+        self.oldest_answered = Some(self.oldest_answered.map_or(input.arrived, |it| it.min(input.arrived)));
         let took = now.since(input.arrived).min(SLOWEST_USUAL_ANSWER).as_micros() as u64;
         self.usual_answer_us = (self.usual_answer_us * (ANSWERS_AVERAGED - 1) + took) / ANSWERS_AVERAGED;
         Some((input.arrived, input.submitted))
     }
 
     pub fn hear_leader(&mut self, when: Time, leader: ReplicaId) {
-        (self.waiting_since, self.last_answer) = (self.waiting_since.max(when), when);
-        self.follow(leader);
-    }
-
-    pub fn follow(&mut self, leader: ReplicaId) {
-        self.redirected |= leader != self.leader;
-        self.leader = leader;
+        self.last_answer = when;
+        if std::mem::replace(&mut self.leader, leader) != leader {
+            (self.led_since, self.resends) = (when, Resends::default());
+        }
     }
 
     pub fn wake(&mut self, now: Time, out: &mut Out) {
-        if self.redirected || now >= self.next_check {
+        if now >= self.next_check {
             for stale in self.unanswered.values_mut().filter(|it| now > it.arrived + STALE_AFTER) {
                 stale.submitted.objection.get_or_insert(Refusal::Late);
             }
         }
-        if self.redirected || !self.batch.is_empty() {
-            if std::mem::take(&mut self.redirected) {
-                self.batch.clear();
-                self.resends = Resends::default();
-                self.backpressure.note_redirect(now);
-                // A backlogged one has dropped far more than its successor could take.
-                let (is_limited, is_recent) =
-                    (self.backpressure.limits(now), |it: &Unanswered| now < it.arrived + INPUT_WINDOW);
-                self.resend(now, MOST_RESENT, |input| !is_limited || is_recent(input), out);
-            } else {
-                let next = Vec::with_capacity(self.batch.len() * 5 / 4);
-                let inputs = std::mem::replace(&mut self.batch, next);
-                out.send(Address::Log(self.group, self.leader), Submit { inputs });
-            }
-            // A quiet gate has had no way to notice that the leader is gone.
-            if now >= self.last_answer + SUSPECT_AFTER {
-                let urgent = self.take_urgent(now);
-                self.tell_followers(urgent, out);
-            }
+        if !self.batch.is_empty() {
+            let next = Vec::with_capacity(self.batch.len() * 5 / 4);
+            let inputs = std::mem::replace(&mut self.batch, next);
+            out.send(Address::Log(self.group, self.leader), Submit { inputs });
         }
         if now >= self.next_check && !self.is_idle() {
             let (check_every, resend_after) = match self.backpressure.limits(now) {
@@ -228,25 +205,38 @@ impl Relay {
             if self.unanswered.len() < SHARES_COUNT_FROM / 2 {
                 self.shares = FxHashMap::default();
             }
-            let is_due = |it: &Unanswered| now >= it.sent + resend_after.max(it.sent.since(it.arrived));
+            self.lost_before = self.lost_before.max(self.oldest_answered.take().unwrap_or_default());
+            let Relay { led_since, last_answer, lost_before, .. } = *self;
+            let is_lost = |it: &Unanswered| it.sent < lost_before || now >= it.sent + INTAKE_KEEPS_FOR;
+            let is_due =
+                |it: &Unanswered| now >= it.sent + resend_after.max(it.sent.since(it.arrived.max(led_since)));
+            // A quiet gate has no other way to find out that a shard answers again.
+            let may_probe =
+                |it: &Unanswered| is_due(it) || (last_answer < it.sent && now >= it.sent + resend_after);
             if self.resends.left(now) > 0 {
-                self.resend(now, self.backpressure.retries_left(now).min(MOST_RESENT), is_due, out);
-            }
-            if now >= self.waiting_since + SUSPECT_AFTER && !self.is_idle() {
-                self.probe(now, out);
+                let most = self.backpressure.retries_left(now).min(MOST_RESENT);
+                let lost = self.resend(now, most, |it| is_due(it) && is_lost(it), out);
+                self.resend(now, most.min(MOST_IN_A_PROBE).saturating_sub(lost), may_probe, out);
             }
         }
     }
 
     pub fn next_wake(&self) -> Time {
-        let batch = if self.redirected || !self.batch.is_empty() { Time::default() } else { Time::NEVER };
+        let batch = if self.batch.is_empty() { Time::NEVER } else { Time::default() };
         batch.min(if self.is_idle() { Time::NEVER } else { self.next_check })
     }
 
-    /// A run is one retry. If there are too many, the latest ticks go first: only they can still be accepted.
-    fn resend(&mut self, now: Time, most: usize, is_due: impl Fn(&Unanswered) -> bool, out: &mut Out) {
+    /// A run is one retry. If there are too many, the latest ticks go first: only they can still be accepted. Returns how
+    /// many it has sent.
+    fn resend(
+        &mut self,
+        now: Time,
+        most: usize,
+        is_due: impl Fn(&Unanswered) -> bool,
+        out: &mut Out,
+    ) -> usize {
         if most == 0 {
-            return;
+            return 0;
         }
         let due = self.unanswered.values().filter(|input| is_due(input));
         let mut inputs: Vec<_> = due.map(|input| input.submitted).collect();
@@ -262,39 +252,13 @@ impl Relay {
                 (input.sent, input.is_retry) = (now, number == run.first);
             }
         }
-        self.backpressure.spend(inputs.len());
-        if !inputs.is_empty() {
+        let sent = inputs.len();
+        self.backpressure.spend(sent);
+        if sent > 0 {
             self.resends.spend(now, 1);
             out.send(Address::Log(self.group, self.leader), Submit { inputs });
         }
-    }
-
-    /// A new leader answers, and a follower says who leads. One input is enough for that.
-    fn probe(&mut self, now: Time, out: &mut Out) {
-        let mut inputs = self.take_urgent(now);
-        if inputs.is_empty() {
-            inputs.extend(self.unanswered.values().take(1).map(|input| input.submitted));
-        }
-        self.tell_followers(inputs, out);
-    }
-
-    fn take_urgent(&mut self, now: Time) -> Vec<Submitted> {
-        let urgent = self.unanswered.values_mut().filter(|input| input.urgent <= now).take(MOST_RESENT);
-        let give = |input: &mut Unanswered| {
-            input.urgent = Time::NEVER;
-            input.submitted
-        };
-        urgent.map(give).collect()
-    }
-
-    fn tell_followers(&self, inputs: Vec<Submitted>, out: &mut Out) {
-        if inputs.is_empty() {
-            return;
-        }
-        let leader = Address::Log(self.group, self.leader);
-        for replica in self.layout.replicas_of(self.group).filter(|&replica| replica != leader) {
-            out.send(replica, Submit { inputs: inputs.clone() });
-        }
+        sent
     }
 }
 
@@ -304,5 +268,69 @@ fn release(shares: &mut FxHashMap<BodyId, usize>, body: BodyId) {
         if *share == 0 {
             shares.remove(&body);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use quayside_cluster::Message;
+    use quayside_world::Tick;
+
+    use super::*;
+
+    const START: Time = Time(1 << 40);
+
+    fn at(ms: u64) -> Time {
+        START + Duration::from_millis(ms)
+    }
+
+    /// Body N's input has arrived, and has been sent, N tenths of a millisecond from the start.
+    fn relay_of(bodies: u32) -> Relay {
+        let mut relay = Relay::new(ShardId(0));
+        for body in 0..bodies {
+            let submitted = Submitted {
+                tick: Tick(9),
+                input: Input { body: BodyId(body), number: InputNumber(1), intent: Default::default() },
+                epoch: Epoch(0),
+                objection: None,
+                and_next: 0,
+                schedule: Default::default(),
+            };
+            relay.submit(START + Duration::from_micros(100) * body, submitted);
+        }
+        relay.wake(START, &mut Out::default());
+        relay
+    }
+
+    fn sent_in(relay: &mut Relay, ms: std::ops::Range<u64>) -> Vec<u32> {
+        let mut out = Out::default();
+        ms.for_each(|ms| relay.wake(at(ms), &mut out));
+        let inputs = |(_, message)| if let Message::Submit(it) = message { it.inputs } else { Vec::new() };
+        out.messages.into_iter().flat_map(inputs).map(|it| it.input.body.0).collect()
+    }
+
+    fn answer(relay: &mut Relay, ms: u64, leader: u8, bodies: std::ops::Range<u32>) {
+        relay.hear_leader(at(ms), ReplicaId(leader));
+        bodies.for_each(|body| _ = relay.settle(at(ms), BodyId(body), InputNumber(1)));
+    }
+
+    #[test]
+    fn neither_a_stalled_leader_nor_its_successor_is_sent_more_than_a_few_inputs_again() {
+        let mut relay = relay_of(300);
+        assert!((1..=7 * MOST_IN_A_PROBE).contains(&sent_in(&mut relay, 1..120).len()));
+        answer(&mut relay, 120, 1, 0..100);
+        assert!(sent_in(&mut relay, 120..190).len() <= 7 * MOST_IN_A_PROBE);
+    }
+
+    #[test]
+    fn inputs_are_sent_again_once_later_ones_are_answered_or_no_replica_keeps_them() {
+        let mut relay = relay_of(300);
+        answer(&mut relay, 35, 0, 100..300);
+        assert_eq!(BTreeSet::from_iter(sent_in(&mut relay, 35..80)), BTreeSet::from_iter(0..100));
+
+        let sent = sent_in(&mut relay_of(300), 1..400);
+        assert!((0..300).all(|body| sent.contains(&body)));
     }
 }

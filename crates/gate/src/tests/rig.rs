@@ -417,9 +417,8 @@ impl Rig {
                     .into(),
                 );
             }
-            (Address::Log(_, replica), Message::Submit(_) | Message::SessionRequest(_))
-                if replica != self.leader =>
-            {
+            (Address::Log(_, replica), Message::Submit(_)) if replica != self.leader => {}
+            (Address::Log(_, replica), Message::SessionRequest(_)) if replica != self.leader => {
                 self.tell(to, NotLeader { leader: Some(self.leader) }.into());
             }
             (Address::Log(Group::Shard(shard), _), Message::Submit(submit)) => self.decide(to, shard, submit),

@@ -1,9 +1,8 @@
-//! Inputs that have reached a replica, and wait for it to decide them.
+//! Inputs that have reached a leader, and wait for it to decide them.
 //!
 //! A leader that keeps up empties it in every wake. One that cannot takes a bounded share in each, so that it still seals on
 //! time; takes it from every gate alike, so that no one gate can crowd out the others; and prefers the inputs that can still be
-//! accepted. What waits too long is dropped, and its gate sends it again. A follower keeps what it is sent too: if it is
-//! elected, it decides that before its first seal.
+//! accepted. What waits too long is dropped, and its gate sends it again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,7 +14,7 @@ use quayside_wire::Time;
 use quayside_world::Tick;
 
 /// In each of a gate's two queues. Beyond these the oldest go.
-const MOST_INPUTS: usize = 1 << 16;
+pub const MOST_INPUTS: usize = 1 << 16;
 /// A queue that a stall has swollen gives back all but this much of its memory.
 const ROOM_KEPT: usize = 1 << 10;
 /// A gate's turn, while others wait.

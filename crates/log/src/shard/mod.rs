@@ -16,6 +16,7 @@ mod recent;
 mod repeats;
 mod reporters;
 mod seals;
+mod standby;
 mod state;
 mod succession;
 #[cfg(test)]
@@ -32,7 +33,7 @@ use quayside_cluster::protocol::address::{Group, ReplicaId, ShardId};
 use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::ids::Epoch;
 use quayside_cluster::protocol::message::{
-    Answers, Backlogged, Findings, Inquiry, LogEnd, NotLeader, Progress, Run, Submit, Submitted,
+    Answers, Backlogged, Findings, Inquiry, LogEnd, Progress, Run, Submit, Submitted,
 };
 use quayside_cluster::{Address, Event, Layout, Message, Outbox};
 use quayside_consensus::Consensus;
@@ -45,12 +46,13 @@ pub use batch::{Batch, OldInputs};
 use intake::Intake;
 use liveness::{Liveness, OpenTicks};
 use pace::Pace;
-use previews::Previews;
+use previews::{Previews, Unlogged};
 use pull_queue::PullQueue;
 use quayside_cluster::timeouts::{BACKLOGGED_AFTER, GRACE};
 use quotas::Quotas;
 use repeats::Repeats;
 pub use seals::Seals;
+use standby::Standby;
 use state::ShardState;
 pub use state::Summary;
 pub use succession::{Answered, ShardRemains};
@@ -84,6 +86,7 @@ pub struct Shard {
     seals: Seals,
     uncommitted: Option<Uncommitted>,
     intake: Intake,
+    standby: Standby,
     inputs_in_a_wake: usize,
     pace: Pace,
     /// As of this wake. A leader may not while it hands over.
@@ -113,6 +116,7 @@ impl Shard {
             seals: Seals::default(),
             uncommitted: None,
             intake: Intake::default(),
+            standby: Standby::default(),
             inputs_in_a_wake: INPUTS_DECIDED_IN_A_WAKE,
             pace: Pace::default(),
             may_propose: false,
@@ -135,12 +139,23 @@ impl Shard {
         Shard { inputs_in_a_wake, ..self }
     }
 
-    fn submit(&mut self, now: Time, gate: Address, submit: Submit, log: &Consensus, out: &mut Outbox<Job>) {
-        if log.term_led().is_none() {
-            out.send(gate, log.not_leader());
+    fn submit(&mut self, now: Time, gate: Address, submit: Submit) {
+        match &self.uncommitted {
+            Some(uncommitted) => self.intake.add(now, gate, submit.inputs, uncommitted.sealed),
+            None => self.standby.add(now, gate, submit.inputs),
         }
-        let sealed = self.uncommitted.as_ref().map_or(self.state.sealed, |uncommitted| uncommitted.sealed);
-        self.intake.add(now, gate, submit.inputs, sealed);
+    }
+
+    /// A new leader decides what it was sent as a follower before its first seal. One that is elected, and not yet in office,
+    /// keeps all that it has.
+    fn take_over_or_stand_by(&mut self, now: Time, log: &Consensus) {
+        if self.uncommitted.is_some() {
+            for (gate, inputs) in self.standby.take(&self.state) {
+                self.submit(now, gate, Submit { inputs });
+            }
+        } else if log.term_led().is_none() {
+            self.standby.tidy(now);
+        }
     }
 
     /// How many more inputs a leader may decide in this wake. One that stays slow has one share under way at a time, and none
@@ -495,10 +510,7 @@ impl Machine for Shard {
         self.pace.note_full_wake(now);
     }
 
-    fn set_leading(&mut self, leads: bool, out: &mut Outbox<Job>) {
-        for gate in self.uncommitted.iter().flat_map(Uncommitted::gates) {
-            out.send(gate, NotLeader { leader: None });
-        }
+    fn set_leading(&mut self, leads: bool, _: &mut Outbox<Job>) {
         self.uncommitted = leads.then(|| Uncommitted::new(self.layout.shards, &self.state));
         (self.waits, self.next_progress) = Default::default();
     }
@@ -507,7 +519,7 @@ impl Machine for Shard {
         match message {
             // The reserve is for seals. Their senders repeat them.
             Message::Submit(_) | Message::Inquiry(_) if log.lacks_space(now) => {}
-            Message::Submit(submit) => self.submit(now, from, submit, log, out),
+            Message::Submit(submit) => self.submit(now, from, submit),
             Message::PullInputs(pull) => {
                 self.pull_queue.take(now, from, self.is_an_owner(from), pull, &self.state)
             }
@@ -549,15 +561,13 @@ impl Machine for Shard {
         if self.open_ticks().is_some_and(|open| self.liveness.is_behind(now, open)) {
             self.lapse_the_silent(now);
         }
+        self.take_over_or_stand_by(now, log);
         self.take_up_the_unscheduled(now);
         if self.pace.is_slow(now) {
             self.propose(now, log);
         }
         self.serve_intake(now);
-        // One that is elected, and not yet in office, keeps all that it has.
-        if self.uncommitted.is_some() || log.term_led().is_none() {
-            self.intake.tidy(now, self.uncommitted.is_some());
-        }
+        self.intake.tidy(now, self.uncommitted.is_some());
         self.warn_of_backlog(now, out);
         self.quotas.tidy(now);
         log.may_seal(self.control_sealed);
@@ -579,8 +589,14 @@ impl Machine for Shard {
             due = due.min(self.pull_queue.serve(now, &self.state, log, out));
         }
         // A leader that is short of time spends it on inputs and seals.
-        if log.is_trusted() && !self.pace.is_slow(now) && !self.intake.is_overloaded(now) {
-            due = due.min(self.previews.serve(now, &self.state, self.uncommitted.as_ref(), out));
+        let is_short_of_time = self.pace.is_slow(now) || self.intake.is_overloaded(now);
+        if log.is_trusted() && !(is_short_of_time && self.uncommitted.is_some()) {
+            let (timetable, state) = (self.timetable(), &self.state);
+            let unlogged = || match &self.uncommitted {
+                Some(uncommitted) => Unlogged::Accepted(uncommitted),
+                None => Unlogged::Undecided(self.standby.undecided(state), timetable),
+            };
+            due = due.min(self.previews.serve(now, state, unlogged, out));
         } else {
             self.previews.refuse();
         }

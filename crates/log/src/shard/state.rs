@@ -268,6 +268,15 @@ impl ShardState {
             .then_some("an input is answered twice")
     }
 
+    /// The answer that the log has for this input.
+    #[inline]
+    pub fn logged(&self, body: BodyId, number: InputNumber) -> Option<Answer> {
+        match self.account(body) {
+            Some(account) => account.answer_window.answer(number),
+            None => self.answer_to_stranger(body, number),
+        }
+    }
+
     /// A body with no account has sent nothing yet, or left so long ago that its answers are forgotten.
     pub fn answer_to_stranger(&self, body: BodyId, number: InputNumber) -> Option<Answer> {
         (number.0 == 0 || self.closed.contains(body)).then_some(Answer::TooOldToTell)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quayside_cluster::protocol::address::{GateId, Group};
 use quayside_cluster::protocol::ids::ScheduleId;
-use quayside_cluster::protocol::message::{Heard, NotLeader, Submitted};
+use quayside_cluster::protocol::message::{Heard, Submitted};
 use quayside_cluster::timeouts::REPORT_HEARD_EVERY;
 use quayside_cluster::{Address, Layout, Message, Part};
 use quayside_gate::{Backend, Identity, Indexed, Indexer, Out, Relay, Snapshot, Status, Update, next_look};
@@ -123,7 +123,7 @@ impl StandIn {
             let standbys =
                 seats.extract_if(.., |it| it.stands_by).map(|it| PlayerId(it.fan.draw(0))).collect();
             seats.sort_by_key(|seat| seat.phase);
-            let relays = layout.shards().map(|shard| Relay::new(layout, shard)).collect();
+            let relays = layout.shards().map(Relay::new).collect();
             // As in a real gate, all threads report at the same moment.
             Thread { seats, standbys, relays, next_report, looked: now, stolen: stalls(rng) }
         };
@@ -225,11 +225,11 @@ impl Thread {
                         .extend(answered.all.is_multiple_of(TIMED_ANSWERS).then(|| read.since(arrived)));
                 }
             }
-            Update::Message(Address::Log(Group::Shard(shard), _), message) => match *message {
-                Message::NotLeader(NotLeader { leader: Some(it) }) => self.relays[shard.index()].follow(it),
-                Message::Backlogged(_) => self.relays[shard.index()].backpressure.warn(now),
-                _ => {}
-            },
+            Update::Message(Address::Log(Group::Shard(shard), _), message) => {
+                if let Message::Backlogged(_) = *message {
+                    self.relays[shard.index()].backpressure.warn(now);
+                }
+            }
             _ => {}
         }
     }
@@ -260,11 +260,7 @@ impl Thread {
                     schedule: ScheduleId::of(schedule),
                 };
                 showing.note_input(arrived, submitted.input);
-                self.relays[layout.shard_of(body).index()].submit(
-                    arrived,
-                    schedule.window_closes(tick),
-                    submitted,
-                );
+                self.relays[layout.shard_of(body).index()].submit(arrived, submitted);
             }
         }
     }

@@ -291,7 +291,7 @@ impl Consensus {
         let writes = !self.raft.is_disk_failing() && self.raft.writing_for(now) < WRITE_STUCK_AFTER;
         let is_leaving = self.election.draining || self.is_unwanted();
         (self.is_trusted() && writes && !is_leaving && !self.is_short_alone())
-            .then(|| self.lag.lag_at_worst())
+            .then(|| self.lag.lag_at_worst().max(self.lag.present_lag()))
     }
 
     pub(super) fn lag_of(&self, other: ReplicaId) -> Option<Duration> {

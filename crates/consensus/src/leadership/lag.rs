@@ -16,6 +16,8 @@ const USUAL_STALL: Duration = Duration::from_millis(15);
 const WORST_STALL: Duration = Duration::from_millis(60);
 /// With fewer, a run of luck on a slow disk would have a shard write more entries, and a seal would queue behind one.
 const SYNCS_AVERAGED: u32 = 16;
+/// The *present* lag is the median of so many heartbeats'. One stall, however long, is in two or three of them.
+const PRESENT_HEARTBEATS: usize = 7;
 const STALLS_TO_LAG: u32 = 5;
 const HINDRANCE_EVERY: Duration = Duration::from_millis(100);
 
@@ -49,6 +51,9 @@ pub struct LagMeter {
     answering: Mean,
     /// In each of the last two periods: the mean lateness of a heartbeat, plus the mean sync and round trip.
     lags: [Duration; 2],
+    /// The same sum at each of the last heartbeats, newest first.
+    latest: [Duration; PRESENT_HEARTBEATS],
+    last_round_trip: Duration,
     stalls: Trouble,
     last_heartbeat: Time,
     hindrance: Hindrance,
@@ -69,6 +74,8 @@ impl LagMeter {
         let late = now.since(due);
         (self.last_heartbeat, self.next_heartbeat) = (now, Some(now + RAFT_HEARTBEAT_EVERY));
         self.waking.add(late);
+        self.latest.rotate_right(1);
+        self.latest[0] = late + self.last_sync + self.last_round_trip;
         self.hindrance.stall = self.hindrance.stall.max(late);
         self.stalls.add(now, late.saturating_sub(USUAL_STALL).min(WORST_STALL));
         if now >= self.period_ends {
@@ -95,6 +102,7 @@ impl LagMeter {
 
     pub fn answered_in(&mut self, took: Duration) {
         self.answering.add(took);
+        self.last_round_trip = took;
         self.hindrance.round_trip = self.hindrance.round_trip.max(took);
     }
 
@@ -111,6 +119,12 @@ impl LagMeter {
     /// The lag that has lasted, which one stall does not raise.
     pub fn steady_lag(&self) -> Duration {
         self.lags[0].min(self.lags[1])
+    }
+
+    /// It shows a bad spell within a tenth of a second, where the periods take half a second.
+    pub fn present_lag(&self) -> Duration {
+        let mut latest = self.latest;
+        *latest.select_nth_unstable(PRESENT_HEARTBEATS / 2).1
     }
 
     pub fn lag_at_best(&self) -> Duration {

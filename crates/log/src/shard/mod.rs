@@ -551,7 +551,7 @@ impl Machine for Shard {
         if log.would_inherit_overload() {
             self.pace.presume_slow(now);
         }
-        log.set_overloaded(self.intake.is_overloaded(now));
+        log.set_overloaded(self.intake.is_overloaded(now) || self.pace.stays_slow(now));
         self.may_propose = log.may_propose();
         self.liveness.wake(now, self.schedule());
         if self.uncommitted.is_none() {

@@ -105,6 +105,17 @@ fn a_busy_leader_that_loses_a_third_of_its_time_in_short_stalls_refuses_under_on
     assert_eq!(sum(|it| it.late_ticks), 0);
 }
 
+/// Its machine is slow from one moment to the next. While that took half a second to notice, one answer in eleven took over 100 ms.
+#[test]
+fn a_leader_that_begins_to_lose_a_third_of_its_time_hands_over_before_many_answers_are_slow() {
+    let show = |seed| one_show(seed, |_| Script::with_a_shaky_leader(seed, 15));
+    let shows: Vec<Summary> = (0..6).into_par_iter().map(show).collect();
+    let lags = Vec::from_iter(shows.iter().flat_map(|it| &it.answer_lags.0));
+    let slow = lags.iter().filter(|&&&lag| lag > Duration::from_millis(100)).count();
+    assert!(shows.iter().all(|it| it.elections > 2), "it never handed over");
+    assert!(16 * slow < lags.len(), "{slow} of {} answers took over 100 ms", lags.len());
+}
+
 /// The flood is twice what the log can do, and five times what all the players need of it.
 #[test]
 fn a_stolen_key_that_floods_the_log_makes_no_tick_late_has_no_input_refused_and_closes_no_door() {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use quayside_cluster::protocol::message::{Submit, Submitted};
-use quayside_cluster::timeouts::{INTAKE_KEEPS_FOR, SEAL_WAITS_FOR};
+use quayside_cluster::timeouts::{BACKLOGGED_AFTER, INTAKE_KEEPS_FOR};
 use quayside_cluster::{Address, Message};
 
 /// A turn reads this many times what a wake decides, which is a quarter as much work.
@@ -60,7 +60,7 @@ impl<T: UnreadInputs> Queue<T> {
     fn read(&mut self, now: Duration, most: usize) -> Vec<Submitted> {
         let mut inputs = Vec::with_capacity(most.min(self.inputs));
         while let Some(&(oldest, _)) = self.submits.front().filter(|_| inputs.len() < most) {
-            let next = if now >= oldest + SEAL_WAITS_FOR { self.submits.len() - 1 } else { 0 };
+            let next = if now >= oldest + BACKLOGGED_AFTER { self.submits.len() - 1 } else { 0 };
             let (_, submit) = &mut self.submits[next];
             let count = submit.left().min(most - inputs.len());
             submit.read(count, &mut inputs);
@@ -150,8 +150,8 @@ mod tests {
         unread.add(Duration::ZERO, honest, submit(2000..2001));
         assert_eq!(read(&mut unread, Duration::ZERO), [0, 1, 2000, 2]);
 
-        unread.add(SEAL_WAITS_FOR, flooder, submit(1000..1002));
-        assert_eq!(read(&mut unread, SEAL_WAITS_FOR), [1000, 1001, 3, 4]);
+        unread.add(BACKLOGGED_AFTER, flooder, submit(1000..1002));
+        assert_eq!(read(&mut unread, BACKLOGGED_AFTER), [1000, 1001, 3, 4]);
         assert!(read(&mut unread, INTAKE_KEEPS_FOR).is_empty() && unread.is_empty());
     }
 }

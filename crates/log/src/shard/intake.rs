@@ -58,9 +58,10 @@ impl Queue {
         self.inputs.push_back((now, input));
     }
 
-    /// Once not all can be served, the newest go first. In order of arrival, every one would be late.
+    /// Once not all can be served, the newest go first. In order of arrival, every one would be late. That begins only as the
+    /// gate is told, which would otherwise take the older ones for lost.
     fn pop(&mut self, now: Time) -> Option<Submitted> {
-        let is_backlog = self.has_stood_for(SEAL_WAITS_FOR, now);
+        let is_backlog = self.has_stood_for(BACKLOGGED_AFTER, now);
         if is_backlog { self.inputs.pop_back() } else { self.inputs.pop_front() }.map(|(_, input)| input)
     }
 
@@ -227,7 +228,7 @@ mod tests {
         intake.add(START, HONEST, inputs(0..100, Some(Refusal::Late)), Tick(8));
         intake.add(START, HONEST, inputs(100..200, None), Tick(8));
         intake.tidy(START, true);
-        let taken = serve(&mut intake, START + SEAL_WAITS_FOR, 8, HONEST);
+        let taken = serve(&mut intake, START + BACKLOGGED_AFTER, 8, HONEST);
         assert_eq!(taken, [199, 198, 197, 196, 195, 194, 193, 99]);
         intake.tidy(START + INTAKE_KEEPS_FOR, true);
         assert!(intake.is_empty());

@@ -7,13 +7,15 @@ use quayside_wire::Time;
 
 /// A share takes a sound machine about four milliseconds.
 const SLOW_WAKE: Duration = Duration::from_millis(10);
-/// Unless the next share is quick.
+/// Unless the next share is quick, or it catches up.
 const BELIEVED_FOR: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Default)]
 pub struct Pace {
     /// When the last wake began, if it decided or answered its share and left some over.
     full_wake: Option<Time>,
+    /// The wake before this one did.
+    follows_a_share: bool,
     slow_until: Time,
     /// It was already believed to be slow when its last share ended.
     is_confirmed: bool,
@@ -21,6 +23,7 @@ pub struct Pace {
 
 impl Pace {
     pub fn begin_wake(&mut self, now: Time) {
+        self.follows_a_share = self.full_wake.is_some();
         if let Some(began) = self.full_wake.take() {
             self.is_confirmed = self.is_slow(now);
             self.slow_until = if now.since(began) > SLOW_WAKE { now + BELIEVED_FOR } else { now };
@@ -31,6 +34,13 @@ impl Pace {
     /// until this one has found out that it is too. Its first share settles it.
     pub fn presume_slow(&mut self, now: Time) {
         (self.slow_until, self.is_confirmed) = (now + BELIEVED_FOR, false);
+    }
+
+    /// Nothing waits to be decided. A machine that is too slow never gets there, so its last slow share had only met a stall.
+    pub fn note_caught_up(&mut self) {
+        if !self.follows_a_share {
+            self.slow_until = Time::default();
+        }
     }
 
     pub fn note_full_wake(&mut self, began: Time) {
@@ -75,6 +85,19 @@ mod tests {
     fn a_leader_stays_slow_only_after_two_slow_shares_running() {
         let verdicts = after(false, [20, 4, 20, 20, 4]);
         assert_eq!(verdicts, [(true, false), (false, false), (true, false), (true, true), (false, false)]);
+    }
+
+    #[test]
+    fn a_leader_that_has_caught_up_is_no_longer_taken_for_slow() {
+        let (mut pace, mut now) = (Pace::default(), Time(1 << 40));
+        pace.note_full_wake(now);
+        let is_slow = [20, 1].map(|ms| {
+            now = now + Duration::from_millis(ms);
+            pace.begin_wake(now);
+            pace.note_caught_up();
+            pace.is_slow(now)
+        });
+        assert_eq!(is_slow, [true, false]);
     }
 
     #[test]

@@ -158,7 +158,7 @@ impl Session {
         }
         let (start, round_trip) = (out.len(), self.round_trip());
         if let Some(inputs) = self.inputs.as_mut().filter(|_| call.may_take_copies()) {
-            inputs.write_copies(now, &self.viewing, seat, out);
+            inputs.write_copies(now, seat, out);
             // A dead partner is not replaced for over a second.
             if out.len() > start && call.is_silent(now, round_trip) {
                 inputs.repeat_timely(now);
@@ -309,7 +309,7 @@ impl Session {
             Down::Answers(body, answers) => {
                 for (number, answer) in answers {
                     let inputs = self.inputs.as_mut().filter(|inputs| inputs.body == body);
-                    let input = inputs.and_then(|inputs| inputs.answer(now, number, answer));
+                    let input = inputs.and_then(|inputs| inputs.answer(number, answer));
                     if let Some((input, acted)) = input {
                         self.clock.on_verdict(now, acted, answer);
                         tell(Event::Answered { input, answer });
@@ -336,7 +336,7 @@ impl Session {
             }
             (Duty::Covers, Some(inputs)) => {
                 let start = out.len();
-                inputs.write_copies(now, &self.viewing, seat, out);
+                inputs.write_copies(now, seat, out);
                 // A partner is mostly replaced because it has died.
                 if !old.was_own && out.len() > start {
                     inputs.repeat_timely(now);

@@ -13,21 +13,14 @@ use super::NEVER;
 use super::Platform;
 use super::clock::Estimate;
 use super::holding::Holding;
-use super::viewing::Viewing;
 
 /// The least time between an input and its repeat. Sooner, and both would often be lost together.
 const REPEAT_GAP: Duration = Duration::from_millis(5);
 /// The delay that is allowed for the client's own loop, between a packet being due and its leaving.
 const LOOP_DELAY: Duration = Duration::from_millis(3);
-/// A copy leaves for the partner this long before the last moment at which it could, for the sake of a clock that is a little off.
-const COPY_AHEAD: Duration = Duration::from_millis(20);
-/// It rides in one more of the partner's packets, in case the first is lost.
-const MOST_COPIES: u8 = 2;
-/// For this long after an overdue answer, that packet is sent even if no other input needs one, unless the line is known to lose few: the gate
-/// may be stalling, and a far player learns of a stall too late to act on it.
-const WARY_FOR: Duration = Duration::from_secs(10);
-/// With a longer round trip a lost frame is cause enough. Nearly every input's window has closed before its gate is found silent.
-const WARY_OF_LOSSES_ABOVE: Duration = Duration::from_millis(450);
+/// Each of a player's two gates is sent an input twice within this long, so that it shows in time though one gate stalls and a packet
+/// to the other is lost. It is over a tick, so a player who acts in every tick needs no packet for that. See `journal/a-twin-for-every-input.md`.
+const TWICE_WITHIN: Duration = Duration::from_millis(40);
 /// An answer that takes this much longer than the round trip has probably been lost, or its input has.
 const OVERDUE_AFTER: Duration = Duration::from_millis(60);
 /// After a stall, the round trip is believed to be as long as the stall was.
@@ -82,13 +75,24 @@ struct Unanswered {
     again: Duration,
     /// The last moment at which it could leave and still be in time.
     last_chance: Duration,
-    /// How often the partner has been sent it.
+    /// How often the player's own gate has been sent it, and how often the partner.
+    sendings: u8,
     copies: u8,
     /// Its tick has been put off by a new schedule.
     is_outdated: bool,
 }
 
+pub fn trial() -> &'static str {
+    static TRIAL: std::sync::OnceLock<String> = std::sync::OnceLock::new();
+    TRIAL.get_or_init(|| std::env::var("TWIN").unwrap_or_default())
+}
+
 impl Unanswered {
+    /// When it is sent again in a packet of its own, if no other has taken it along.
+    fn second_due(&self) -> Duration {
+        self.last_chance.clamp(self.acted + REPEAT_GAP, self.acted + TWICE_WITHIN)
+    }
+
     /// An outdated one gets the answer that an earlier copy had. Otherwise it is late, whatever its stamp now seems.
     fn to_send(self) -> Stamped {
         if self.is_outdated { self.input.outdated() } else { self.input }
@@ -125,18 +129,13 @@ pub struct Inputs {
     accepted: Option<Duration>,
     /// By number.
     unanswered: VecDeque<Unanswered>,
-    /// The last moment at which a repeat of the unsent ones would still be in time.
-    last_chance: Duration,
-    /// No answer puts that repeat off beyond this, once they have been sent. It may be long past.
+    /// No answer puts the repeat of those that have been sent only once off beyond this. It may be long past.
     repeat_at: Duration,
-    /// When the partner is to be sent the latest copies again.
-    copy_again_at: Duration,
     /// When the latest answers are to be asked for, overdue or not.
     ask_early_at: Duration,
-    wary_until: Duration,
     /// The gate has said that the log is behind.
     backlogged_until: Duration,
-    /// The gate has said that it stalls. Until then each input goes to the partner at once, which answers it.
+    /// The gate has said that it stalls. Until then the partner answers each input.
     hedged_until: Duration,
     /// How long an answer may take before it is overdue.
     patience: Duration,
@@ -158,11 +157,8 @@ impl Inputs {
             highest_answered: welcome.last_input,
             accepted: None,
             unanswered: VecDeque::new(),
-            last_chance: NEVER,
             repeat_at: NEVER,
-            copy_again_at: NEVER,
             ask_early_at: NEVER,
-            wary_until: Duration::ZERO,
             backlogged_until: Duration::ZERO,
             hedged_until: Duration::ZERO,
             patience: NEVER,
@@ -269,10 +265,10 @@ impl Inputs {
             acted: now,
             again: Duration::ZERO,
             last_chance,
+            sendings: 0,
             copies: 0,
             is_outdated: false,
         });
-        self.last_chance = self.last_chance.min(last_chance);
         self.patience = path.round_trip + OVERDUE_AFTER;
         self.ask_early_at = if path.round_trip > ASKS_EARLY_ABOVE { now + INPUT_WINDOW } else { NEVER };
         self.due = now;
@@ -295,18 +291,10 @@ impl Inputs {
 
     /// Gives the input and when the player acted, unless it has been answered before.
     #[inline]
-    pub fn answer(
-        &mut self,
-        now: Duration,
-        number: InputNumber,
-        answer: Answer,
-    ) -> Option<(Stamped, Duration)> {
+    pub fn answer(&mut self, number: InputNumber, answer: Answer) -> Option<(Stamped, Duration)> {
         let (input, acted) = self.cross_off(number)?;
         self.highest_answered = self.highest_answered.max(number);
         self.accepted = self.accepted.max(matches!(answer, Answer::Accepted(_)).then_some(acted));
-        if now >= acted.saturating_add(self.patience) {
-            self.wary_until = now + WARY_FOR;
-        }
         self.holding.on_answer(&input, answer);
         if input.intent.word() != 0 && !matches!(answer, Answer::Refused(_)) {
             self.word_ticks.insert(input.tick);
@@ -333,19 +321,12 @@ impl Inputs {
         self.unanswered.remove(at).map(|it| (it.input, it.acted))
     }
 
-    /// A final tick is lacking, so the line probably loses packets. Frames show that far sooner than the player's few inputs do.
-    pub fn on_loss(&mut self, now: Duration, round_trip: Duration) {
-        if round_trip > WARY_OF_LOSSES_ABOVE {
-            self.wary_until = now + WARY_FOR;
-        }
-    }
-
     /// Makes no copies before `until`, and few repeats.
     pub fn spare_the_log(&mut self, until: Duration) {
         (self.backlogged_until, self.hedged_until) = (until, Duration::ZERO);
     }
 
-    /// Sends each input to both gates at once, unless the log is behind.
+    /// Has the partner answer each input, unless the log is behind.
     pub fn hedge(&mut self, now: Duration, until: Duration) {
         if now >= self.backlogged_until {
             self.hedged_until = until;
@@ -388,13 +369,14 @@ impl Inputs {
             let age = now.saturating_sub(it.acted);
             let asks_again = || (round_trip + backoff).min(ASK_AT_LEAST_EVERY);
             it.again = now + if age < INPUT_WINDOW { age.max(REPEAT_GAP) } else { asks_again() };
+            it.sendings = it.sendings.saturating_add(1);
             (age < INPUT_WINDOW || nth < most_asked).then_some(it.to_send())
         };
         let due = self.unanswered.iter_mut().enumerate().filter(|(_, it)| is_due(it));
         let mut wanted = due.filter_map(send).peekable();
         if wanted.peek().is_some() {
             Up::encode_inputs(seat, self.body, wanted.take(MOST_IN_A_PACKET), out);
-            if has_partner && now < self.hedged_until {
+            if has_partner && (now < self.hedged_until || trial().contains('A')) {
                 Up::Hedged.encode(seat, out);
             }
         }
@@ -405,41 +387,39 @@ impl Inputs {
             self.due = now;
         } else {
             let overdue = (oldest + round_trip + OVERDUE_AFTER).max(now + backoff);
-            // With a partner, the last chance is its copy's. But that partner may have stalled, so a line that loses packets has both.
-            self.repeat_at = Some(std::mem::replace(&mut self.last_chance, NEVER))
-                .filter(|_| !has_partner || now < self.wary_until)
-                .unwrap_or(NEVER);
+            let is_twinned = has_partner && now >= self.backlogged_until;
+            let once = self.unanswered.iter().rev().take_while(|it| it.sendings < 2);
+            let repeats = once.map(|it| match has_partner {
+                true if is_twinned && !trial().contains('n') => it.second_due(),
+                true => NEVER,
+                false => it.last_chance,
+            });
+            self.repeat_at = repeats.min().unwrap_or(NEVER);
             self.due = overdue.min(self.repeat_at).max(soonest);
         }
     }
 
-    /// When the partner is to be sent the inputs that it has not been: as late as they can still be in time, since most are
-    /// answered before then, but at once while an answer is overdue or the gate stalls. None goes while the log is behind.
+    /// When the partner is next to be sent inputs. None goes while the log is behind.
     pub fn copies_due(&self) -> Duration {
-        let Some(newest) = self.unanswered.back().filter(|it| it.copies < MOST_COPIES) else { return NEVER };
-        if newest.copies > 0 {
-            return self.copy_again_at.max(self.backlogged_until);
-        }
-        let uncopied = self.unanswered.partition_point(|it| it.copies > 0);
-        let overdue = self.unanswered_since().saturating_add(self.patience);
-        let Unanswered { acted, last_chance, .. } = self.unanswered[uncopied];
-        let usual = if acted < self.hedged_until { acted } else { last_chance.saturating_sub(COPY_AHEAD) };
-        usual.min(overdue).max(self.backlogged_until)
+        let owed = self.unanswered.iter().rev().take_while(|it| it.copies < 2);
+        let due = |it: &Unanswered| match it.copies {
+            0 if trial().contains('B') && it.acted >= self.hedged_until => {
+                (it.acted + TWICE_WITHIN).min(it.last_chance.saturating_sub(Duration::from_millis(20)))
+            }
+            0 => it.acted,
+            _ if trial().contains('n') => NEVER,
+            _ if trial().contains('t') && it.last_chance == it.acted => it.acted,
+            _ => it.second_due(),
+        };
+        owed.map(due).min().unwrap_or(NEVER).max(self.backlogged_until)
     }
 
-    pub fn write_copies(&mut self, now: Duration, viewing: &Viewing, seat: Seat, out: &mut Vec<u8>) {
+    pub fn write_copies(&mut self, now: Duration, seat: Seat, out: &mut Vec<u8>) {
         if now < self.copies_due() {
             return;
         }
-        self.copy_again_at =
-            if now < self.wary_until && !viewing.loses_few() { now + REPEAT_GAP } else { NEVER };
-        // With no time to spare, a little jitter could make one copy late though the player's own gate had the input in time.
-        let is_tight = |it: &Unanswered| it.last_chance == it.acted && now < it.acted + INPUT_WINDOW;
-        if !viewing.has_lower_budget() && self.unanswered.back().is_some_and(is_tight) {
-            self.copy_again_at = now;
-        }
         let mut copies = Vec::new();
-        for it in self.unanswered.iter_mut().rev().take_while(|it| it.copies < MOST_COPIES) {
+        for it in self.unanswered.iter_mut().rev().take_while(|it| it.copies < 2) {
             it.copies += 1;
             // Beyond that only its answer is at stake, and the player's own gate is asked for that.
             copies.extend(
@@ -448,7 +428,7 @@ impl Inputs {
         }
         if !copies.is_empty() {
             Up::encode_inputs(seat, self.body, copies.into_iter().rev(), out);
-            if now < self.hedged_until {
+            if now < self.hedged_until || trial().contains('A') {
                 Up::Hedged.encode(seat, out);
             }
         }

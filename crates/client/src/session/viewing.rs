@@ -19,11 +19,6 @@ const NEWS_GOES_AFTER: Duration = Duration::from_millis(100);
 const TELLINGS: u8 = 3;
 /// A message is taken for lost once one this much later has come.
 const OVERTAKEN_BY: u32 = 2;
-/// Shares of messages. If an input's one copy is lost no more often than the first, hardly any is lost just when it is needed.
-/// A line is taken to lose the second until about six seconds of messages say otherwise.
-const FEW_LOSSES: f32 = 0.012;
-const FIRST_GUESS_OF_LOSSES: f32 = 0.02;
-const LOSSES_OVER_MESSAGES: f32 = 256.0;
 /// A budget has room for a bunch of so many ms. A larger one is news, as the gate has only the rest of the second to make up for it.
 const BUNCH_THAT_FITS_MS: u16 = 48;
 
@@ -55,8 +50,6 @@ pub struct Viewing {
     /// Of the present gate: the highest serial, when it came, and which of those before it have.
     heard: Option<(u16, Duration, u64)>,
     bunching: Bunching,
-    /// The share of messages that have lately been lost.
-    losses: f32,
     told: Duration,
     /// How many more times news is to be told.
     tellings: u8,
@@ -80,7 +73,6 @@ impl Default for Viewing {
             crowd: None,
             heard: None,
             bunching: Bunching::default(),
-            losses: FIRST_GUESS_OF_LOSSES,
             told: Duration::ZERO,
             tellings: 0,
             has_asked: false,
@@ -114,10 +106,6 @@ impl Viewing {
 
     pub fn is_hidden(&self) -> bool {
         self.budget_kbit == Watch::HIDDEN
-    }
-
-    pub fn loses_few(&self) -> bool {
-        self.losses < FEW_LOSSES
     }
 
     pub fn set_wish(&mut self, wish: CrowdWish) {
@@ -159,7 +147,6 @@ impl Viewing {
                 let newly_overtaken = !u64::MAX.unbounded_shl(ahead as u32) << OVERTAKEN_BY;
                 let lost = (!*heard & newly_overtaken).count_ones();
                 self.tellings = if lost > 0 { TELLINGS } else { self.tellings };
-                self.losses += (lost as f32 - self.losses) / LOSSES_OVER_MESSAGES;
                 self.bunching.note(now, packet.sent, true);
             }
             behind => {

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::{
-    Answer, CrowdWriter, Down, PlayerId, Schedule, Seat, SendTime, Time, Up, Welcome, envelopes,
-};
+use quayside_wire::{Answer, PlayerId, Schedule, Seat, Time, Up, Welcome, envelopes};
 use quayside_world::{InputNumber, Intent, Tick};
 
 use super::stage::{BODY, Link, Stage, ms};
@@ -12,7 +10,6 @@ use super::usual;
 use crate::session::Platform;
 use crate::session::clock::Estimate;
 use crate::session::inputs::Inputs;
-use crate::session::viewing::Viewing;
 
 const SCHEDULE: Schedule = Schedule { tick: Tick(0), starts: Time(0) };
 
@@ -43,37 +40,57 @@ fn an_earlier_inputs_answer_does_not_call_off_the_repeat_that_follows_a_copy_to_
     let first = act(&mut inputs, ms(1_000));
     act(&mut inputs, ms(1_030));
     inputs.repeat_timely(ms(1_210));
-    inputs.answer(ms(1_212), first, Answer::Accepted(Tick(30)));
+    inputs.answer(first, Answer::Accepted(Tick(30)));
     assert_eq!(inputs.due(), ms(1_215));
 }
 
-#[test]
-fn after_a_late_answer_a_copy_takes_two_packets_unless_the_line_is_known_to_lose_few() {
-    let packets = |messages: u16, lost_one_in: u16| {
-        let (mut inputs, mut viewing) = (inputs(), Viewing::default());
-        for serial in (0..messages).filter(|serial| serial % lost_one_in != 1) {
-            let (now, mut packet) = (ms(32 * u64::from(serial)), Vec::new());
-            drop(CrowdWriter::new(
-                Seat(0),
-                1,
-                (serial, SendTime::of(Time(0) + now)),
-                Tick(1),
-                0,
-                &mut packet,
-            ));
-            viewing.on_packet(now, 1, envelopes(&packet).flatten().find_map(Down::crowd).unwrap());
+/// When the player's own gate and their partner are sent which inputs, by a player who acts at these times and has no answer.
+fn sendings(inputs: &mut Inputs, path: &Estimate, acts_ms: &[u64]) -> [Vec<(u64, Vec<u32>)>; 2] {
+    let mut sent = [Vec::new(), Vec::new()];
+    for now_ms in 1_000..1_120 {
+        let (now, mut packets) = (ms(now_ms), [Vec::new(), Vec::new()]);
+        if acts_ms.contains(&now_ms) {
+            let times = (now, SCHEDULE.starts + now);
+            inputs.act(times, SCHEDULE, path, Platform::default(), Intent::default()).unwrap();
         }
-        let late = act(&mut inputs, ms(30_000));
-        inputs.answer(ms(30_400), late, Answer::Accepted(Tick(900)));
-        act(&mut inputs, ms(31_000));
-        let sends = |&now: &Duration| {
-            let mut packet = Vec::new();
-            inputs.write_copies(now, &viewing, Seat(0), &mut packet);
-            !packet.is_empty()
-        };
-        (31_000..31_300).map(ms).filter(sends).count()
-    };
-    assert_eq!([packets(0, 200), packets(900, 50), packets(900, 200)], [2, 2, 1]);
+        if inputs.due() <= now {
+            inputs.write(now, path.round_trip, true, Seat(0), &mut packets[0]);
+        }
+        inputs.write_copies(now, Seat(0), &mut packets[1]);
+        for (sent, packet) in sent.iter_mut().zip(&packets) {
+            let messages = envelopes(packet).flatten().filter_map(Up::inputs);
+            sent.extend(messages.map(|(_, inputs)| (now_ms, inputs.map(|it| it.number.0).collect())));
+        }
+    }
+    sent
+}
+
+#[test]
+fn each_gate_is_sent_an_input_at_once_and_again_after_40_ms() {
+    let sent = sendings(&mut inputs(), &Estimate::of_a_near_line(ms(100)), &[1_000]);
+    assert_eq!(sent, [(); 2].map(|_| vec![(1_000, vec![1]), (1_040, vec![1])]));
+}
+
+#[test]
+fn a_player_who_acts_in_every_tick_sends_each_gate_one_packet_for_each_input() {
+    let acts = [1_000, 1_033, 1_067, 1_100];
+    let [own, partner] = sendings(&mut inputs(), &Estimate::of_a_near_line(ms(100)), &acts);
+    assert_eq!(Vec::from_iter(own.iter().map(|it| it.0)), acts);
+    assert_eq!(partner, [(1_000, vec![1]), (1_033, vec![1, 2]), (1_067, vec![2, 3]), (1_100, vec![3, 4])]);
+}
+
+#[test]
+fn an_input_with_little_time_to_spare_is_sent_again_while_it_can_be_in_time() {
+    let sent = sendings(&mut inputs(), &Estimate::of_a_near_line(ms(280)), &[1_000]);
+    assert_eq!(sent, [(); 2].map(|_| vec![(1_000, vec![1]), (1_017, vec![1])]));
+}
+
+#[test]
+fn while_the_log_is_behind_an_input_is_sent_only_once() {
+    let mut inputs = inputs();
+    inputs.spare_the_log(ms(2_000));
+    let sent = sendings(&mut inputs, &Estimate::of_a_near_line(ms(100)), &[1_000]);
+    assert_eq!(sent, [vec![(1_000, vec![1])], vec![]]);
 }
 
 #[test]
@@ -87,21 +104,21 @@ fn the_repeat_that_follows_a_copy_keeps_its_gap_though_the_inputs_last_chance_ha
 }
 
 #[test]
-fn an_input_is_copied_at_once_and_marked_only_while_the_gate_asks_for_that_and_the_log_keeps_up() {
+fn a_copy_is_marked_as_hedged_only_while_the_gate_asks_for_that_and_the_log_keeps_up() {
     let copy = |prepare: fn(&mut Inputs)| {
         let (mut inputs, mut packet) = (inputs(), Vec::new());
         inputs.hedge(ms(0), ms(1_600));
         prepare(&mut inputs);
         act(&mut inputs, ms(1_000));
         let due = inputs.copies_due();
-        inputs.write_copies(due, &Viewing::default(), Seat(0), &mut packet);
+        inputs.write_copies(due, Seat(0), &mut packet);
         (due, envelopes(&packet).flatten().any(|it| Up::decode(it) == Ok(Up::Hedged)))
     };
     assert_eq!(copy(|_| {}), (ms(1_000), true));
-    let usual = (ms(1_177), false);
+    let usual = (ms(1_000), false);
     assert_eq!(copy(|inputs| inputs.hedge(ms(100), ms(900))), usual);
     assert_eq!(copy(|inputs| inputs.resume(ms(100))), usual);
-    assert_eq!(copy(|inputs| inputs.spare_the_log(ms(1_100))), usual);
+    assert_eq!(copy(|inputs| inputs.spare_the_log(ms(1_100))), (ms(1_100), false));
 }
 
 /// The gate has named no other. A repeat that waited until the answer was overdue would be late.

@@ -378,7 +378,6 @@ impl Frontend {
     /// The part of a wake that is urgent, and takes no time: a tick's seal will not wait for inputs, and a frame can.
     pub fn hurry(&mut self, now: Time, out: &mut Out) {
         self.context.now = self.context.now.max(now);
-        self.ingress.review_copies(now, &self.sessions.partners.peers);
         self.ingress.wake(now, &self.context, &mut self.connections.players, out);
         self.egress.streams.note_turn(now);
         for streamed in self.egress.streams.made.drain(..) {

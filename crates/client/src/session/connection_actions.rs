@@ -159,10 +159,6 @@ impl Session {
         let (start, round_trip) = (out.len(), self.round_trip());
         if let Some(inputs) = self.inputs.as_mut().filter(|_| call.may_take_copies()) {
             inputs.write_copies(now, seat, out);
-            // A dead partner is not replaced for over a second.
-            if out.len() > start && call.is_silent(now, round_trip) {
-                inputs.repeat_timely(now);
-            }
         }
         let asks = self.standby.ask(now, round_trip);
         if self.tells_partner_of_cues() {
@@ -196,12 +192,11 @@ impl Session {
     }
 
     /// The player's own gate may be cut off from their shard, and then only the partner keeps their intent from lapsing.
-    /// It is sent something that draws no reply, unless inputs are being accepted.
+    /// It is sent something that draws no reply, unless it has just had an input.
     fn partners_keepalive_due(&self) -> Duration {
-        let inputs = self.inputs.as_ref().filter(|inputs| inputs.is_active());
-        let call = self.standby.call.filter(|call| call.is_seated());
-        call.zip(inputs)
-            .map_or(NEVER, |(call, inputs)| call.last_sent.max(inputs.reported()) + KEEPALIVE_AFTER)
+        let is_active = self.inputs.as_ref().is_some_and(Inputs::is_active);
+        let call = self.standby.call.filter(|call| call.is_seated() && is_active);
+        call.map_or(NEVER, |call| call.last_sent + KEEPALIVE_AFTER)
     }
 
     fn tells_partner_of_cues(&self) -> bool {
@@ -334,14 +329,7 @@ impl Session {
             (Duty::Hushed, Some(inputs)) if inputs.due() <= now => {
                 inputs.write(now, round_trip, false, seat, out)
             }
-            (Duty::Covers, Some(inputs)) => {
-                let start = out.len();
-                inputs.write_copies(now, seat, out);
-                // A partner is mostly replaced because it has died.
-                if !old.was_own && out.len() > start {
-                    inputs.repeat_timely(now);
-                }
-            }
+            (Duty::Covers, Some(inputs)) => inputs.write_copies(now, seat, out),
             _ => {}
         }
         !out.is_empty()

@@ -43,8 +43,6 @@ const MOST_ASKED_OF_A_SLOW_LOG: usize = 32;
 const WORDS_REMEMBERED: usize = 512;
 /// The least time between an input and its being made again, in case that is refused too.
 const REMAKE_GAP: Duration = Duration::from_millis(100);
-/// A gate tells the shards this often whom it has heard, so it may fail with that much untold.
-const GATES_REPORT_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Acted {
@@ -80,11 +78,6 @@ struct Unanswered {
     copies: u8,
     /// Its tick has been put off by a new schedule.
     is_outdated: bool,
-}
-
-pub fn trial() -> &'static str {
-    static TRIAL: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    TRIAL.get_or_init(|| std::env::var("TWIN").unwrap_or_default())
 }
 
 impl Unanswered {
@@ -125,12 +118,12 @@ pub struct Inputs {
     wanted: Wanted,
     holding: Holding,
     highest_answered: InputNumber,
-    /// When the latest input was made that has been accepted.
-    accepted: Option<Duration>,
     /// By number.
     unanswered: VecDeque<Unanswered>,
     /// No answer puts the repeat of those that have been sent only once off beyond this. It may be long past.
     repeat_at: Duration,
+    /// When the partner was last sent any.
+    copied: Duration,
     /// When the latest answers are to be asked for, overdue or not.
     ask_early_at: Duration,
     /// The gate has said that the log is behind.
@@ -155,9 +148,9 @@ impl Inputs {
             wanted: Wanted::Nothing,
             holding: Holding::new(welcome.last_input),
             highest_answered: welcome.last_input,
-            accepted: None,
             unanswered: VecDeque::new(),
             repeat_at: NEVER,
+            copied: Duration::ZERO,
             ask_early_at: NEVER,
             backlogged_until: Duration::ZERO,
             hedged_until: Duration::ZERO,
@@ -179,23 +172,9 @@ impl Inputs {
         (self.present, self.last.tick) = (Tick(0), Tick(0));
     }
 
-    /// Has the player's own gate sent a repeat of all that could still be in time.
-    pub fn repeat_timely(&mut self, now: Duration) {
-        let timely = self.unanswered.iter_mut().filter(|it| now < it.acted + INPUT_WINDOW);
-        timely.for_each(|it| it.again = it.again.min(now));
-        self.due = self.due.min(now + REPEAT_GAP);
-        // Or an earlier input's answer would call it off.
-        self.repeat_at = self.repeat_at.min(now + REPEAT_GAP);
-    }
-
     /// Whether the latest input asks the body to move.
     pub fn is_active(&self) -> bool {
         self.last.intent.is_active()
-    }
-
-    /// When the player's shard is known to have heard of them: a gate that had an input accepted was in touch with it.
-    pub fn reported(&self) -> Duration {
-        self.accepted.map_or(Duration::ZERO, |acted| acted.saturating_sub(GATES_REPORT_EVERY))
     }
 
     pub fn last_number(&self) -> InputNumber {
@@ -294,7 +273,6 @@ impl Inputs {
     pub fn answer(&mut self, number: InputNumber, answer: Answer) -> Option<(Stamped, Duration)> {
         let (input, acted) = self.cross_off(number)?;
         self.highest_answered = self.highest_answered.max(number);
-        self.accepted = self.accepted.max(matches!(answer, Answer::Accepted(_)).then_some(acted));
         self.holding.on_answer(&input, answer);
         if input.intent.word() != 0 && !matches!(answer, Answer::Refused(_)) {
             self.word_ticks.insert(input.tick);
@@ -376,7 +354,7 @@ impl Inputs {
         let mut wanted = due.filter_map(send).peekable();
         if wanted.peek().is_some() {
             Up::encode_inputs(seat, self.body, wanted.take(MOST_IN_A_PACKET), out);
-            if has_partner && (now < self.hedged_until || trial().contains('A')) {
+            if has_partner && now < self.hedged_until {
                 Up::Hedged.encode(seat, out);
             }
         }
@@ -390,7 +368,7 @@ impl Inputs {
             let is_twinned = has_partner && now >= self.backlogged_until;
             let once = self.unanswered.iter().rev().take_while(|it| it.sendings < 2);
             let repeats = once.map(|it| match has_partner {
-                true if is_twinned && !trial().contains('n') => it.second_due(),
+                true if is_twinned => it.second_due(),
                 true => NEVER,
                 false => it.last_chance,
             });
@@ -403,13 +381,8 @@ impl Inputs {
     pub fn copies_due(&self) -> Duration {
         let owed = self.unanswered.iter().rev().take_while(|it| it.copies < 2);
         let due = |it: &Unanswered| match it.copies {
-            0 if trial().contains('B') && it.acted >= self.hedged_until => {
-                (it.acted + TWICE_WITHIN).min(it.last_chance.saturating_sub(Duration::from_millis(20)))
-            }
             0 => it.acted,
-            _ if trial().contains('n') => NEVER,
-            _ if trial().contains('t') && it.last_chance == it.acted => it.acted,
-            _ => it.second_due(),
+            _ => it.second_due().max(self.copied + REPEAT_GAP),
         };
         owed.map(due).min().unwrap_or(NEVER).max(self.backlogged_until)
     }
@@ -418,6 +391,7 @@ impl Inputs {
         if now < self.copies_due() {
             return;
         }
+        self.copied = now;
         let mut copies = Vec::new();
         for it in self.unanswered.iter_mut().rev().take_while(|it| it.copies < 2) {
             it.copies += 1;
@@ -428,7 +402,7 @@ impl Inputs {
         }
         if !copies.is_empty() {
             Up::encode_inputs(seat, self.body, copies.into_iter().rev(), out);
-            if now < self.hedged_until || trial().contains('A') {
+            if now < self.hedged_until {
                 Up::Hedged.encode(seat, out);
             }
         }

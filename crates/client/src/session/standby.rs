@@ -113,12 +113,6 @@ impl Call {
         self.kind == Kind::Partner && self.covered.is_none()
     }
 
-    /// Whether it has left a ping unanswered, and is not covering.
-    pub fn is_silent(&self, now: Duration, round_trip: Duration) -> bool {
-        let asked_again = self.ready.map_or(NEVER, |ready| ready + ASK_EVERY + round_trip + ASK_AGAIN_AFTER);
-        now >= asked_again.max(self.covers_until())
-    }
-
     /// Until when it is believed to be covering for the player's own gate.
     pub fn covers_until(&self) -> Duration {
         self.covered.map_or(Duration::ZERO, |covered| covered + COVERS_FOR)

@@ -36,18 +36,14 @@ fn an_input_that_is_copied_to_a_dead_partner_goes_to_the_players_own_gate_too() 
         ..Script::in_weather(6, Vec::new(), seed)
     });
     // By then the dead gate's own players have left it, and the others have been named another partner.
-    let waits_in = |shows: &[Summary]| {
-        let detours = shows.iter().flat_map(|show| &show.detours).filter(|it| it.start > ms(7300));
-        Vec::from_iter(detours.map(|it| it.end - it.start))
-    };
-    let (first, waits) = (waits_in(&shows[..1]), waits_in(&shows));
-    assert!(first.iter().filter(|&&wait| wait > ms(20)).count() <= 1, "{first:?}");
-    // The repeat may be lost as well, as one packet in twenty is. That is allowed once for each show.
-    let slow = waits.iter().filter(|&&wait| wait > ms(20)).count();
-    assert!(waits.len() >= 3 * shows.len(), "{waits:?}");
-    // A repeat that waited for its usual time would make nearly all of them slow.
-    assert!(4 * slow <= waits.len(), "most copies are not followed by a repeat: {waits:?}");
-    assert!(slow <= shows.len(), "{slow} of {} were slow to reach their own gate", waits.len());
+    let detours = shows.iter().flat_map(|show| &show.detours).filter(|it| it.start > ms(7300));
+    let waits = Vec::from_iter(detours.map(|it| it.end - it.start));
+    let longer_than = |most| waits.iter().filter(|&&wait| wait > most).count();
+    assert!(longer_than(ms(20)) >= 3 * shows.len(), "few originals were lost: {waits:?}");
+    // It is repeated within 40 ms, and the lines' jitter is 10. A repeat that waited for the next input would make most of them slow.
+    assert!(4 * longer_than(ms(50)) <= longer_than(ms(20)), "most are not repeated in time: {waits:?}");
+    // The repeat may be lost as well, as one packet in twenty is. Once for each show, that may use up the least that an input has to spare.
+    assert!(longer_than(ms(120)) <= shows.len(), "some were slow to reach their own gate: {waits:?}");
 }
 
 #[test]
@@ -114,23 +110,22 @@ fn an_input_shows_within_100_ms_though_its_gate_stalls_for_20() {
 }
 
 #[test]
-#[should_panic(expected = "inputs were missing")]
 fn an_input_shows_within_100_ms_though_its_gate_stalls_for_200() {
     assert_inputs_show_within_100_ms(200);
 }
 
 #[test]
-fn once_a_gate_has_stalled_its_later_stalls_keep_no_input_out_of_provisional_state() {
+fn no_stall_of_a_gate_keeps_an_input_out_of_provisional_state() {
     let steal = Steal { from: Tenant::Part(gate(0)), stall_ms: 150..151, gap_ms: 1500..2000 };
     let shows = shows(0..4, |seed| {
         let script = Script::in_weather(6, vec![steal.clone()], seed);
         let habits = Habits { line: Some((ms(40)..ms(60), ms(15), 0.005)), eager: true, ..script.habits };
         Script { gates: 3, habits, length: ms(11_000), ..script }
     });
-    for Summary { missing_too_long: came, sent_on, .. } in &shows {
+    for Summary { missing_too_long: came, sent_on, in_time_at_stalled_gates, .. } in &shows {
         assert_eq!(*sent_on, 0, "the gate has not kept its players");
-        let (first, last) = (came.iter().min().expect("a stall has struck"), came.iter().max().unwrap());
-        assert!(last.since(*first) < ms(150), "inputs were missing after the first stall: {came:?}");
+        assert!(*in_time_at_stalled_gates > 0, "no stall has struck");
+        assert!(came.is_empty(), "inputs were missing: {came:?}");
     }
 }
 

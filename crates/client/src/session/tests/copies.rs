@@ -35,13 +35,12 @@ fn act(inputs: &mut Inputs, now: Duration) -> InputNumber {
 }
 
 #[test]
-fn an_earlier_inputs_answer_does_not_call_off_the_repeat_that_follows_a_copy_to_a_dead_partner() {
+fn an_earlier_inputs_answer_does_not_call_off_the_repeat_of_a_later_one() {
     let mut inputs = inputs();
     let first = act(&mut inputs, ms(1_000));
     act(&mut inputs, ms(1_030));
-    inputs.repeat_timely(ms(1_210));
     inputs.answer(first, Answer::Accepted(Tick(30)));
-    assert_eq!(inputs.due(), ms(1_215));
+    assert_eq!(inputs.due(), ms(1_070));
 }
 
 /// When the player's own gate and their partner are sent which inputs, by a player who acts at these times and has no answer.
@@ -94,12 +93,11 @@ fn while_the_log_is_behind_an_input_is_sent_only_once() {
 }
 
 #[test]
-fn the_repeat_that_follows_a_copy_keeps_its_gap_though_the_inputs_last_chance_has_passed() {
+fn a_repeat_keeps_its_gap_though_the_inputs_last_chance_has_passed() {
     let (mut inputs, path) = (inputs(), Estimate::of_a_near_line(ms(400)));
     let times = (ms(1_000), SCHEDULE.starts + ms(1_000));
     inputs.act(times, SCHEDULE, &path, Platform::default(), Intent::default()).unwrap();
-    inputs.write(ms(1_001), path.round_trip, false, Seat(0), &mut Vec::new());
-    inputs.repeat_timely(ms(1_001));
+    inputs.write(ms(1_001), path.round_trip, true, Seat(0), &mut Vec::new());
     assert_eq!(inputs.due(), ms(1_006));
 }
 

@@ -39,7 +39,7 @@ fn a_far_players_partner_hears_them_twice_a_second_while_they_hold_a_key() {
 }
 
 #[test]
-fn a_partner_gets_only_pings_while_inputs_are_accepted_and_hears_the_player_soon_after_the_last() {
+fn a_partner_gets_only_copies_and_pings_while_the_player_acts_and_hears_them_twice_a_second_after_that() {
     let mut stage = walking();
     let [before, after] = [5, 60].map(|inputs| {
         for _ in 0..inputs {
@@ -48,8 +48,9 @@ fn a_partner_gets_only_pings_while_inputs_are_accepted_and_hears_the_player_soon
         }
         stage.packets_to_standby
     });
-    assert!(after - before <= 4, "{} packets in 6 s", after - before);
-    for within_ms in [410, 510, 510] {
+    assert!(after - before <= 2 * 60 + 4, "{} packets in 6 s", after - before);
+    // The last copy left 60 ms ago.
+    for within_ms in [450, 510, 510] {
         let sent = stage.packets_to_standby;
         stage.play(ms(within_ms), 0);
         assert!(stage.packets_to_standby > sent, "the partner has heard nothing");

@@ -1,0 +1,82 @@
+# A twin for every input
+
+## The problem
+
+At a full house an input was missing from provisional state for 196 ms at worst, against the guard's 100. A client copied an input to its partner only near the end of its window,
+or at once if its gate had [stalled before](hedged-inputs.md). So a gate's first stall held up every input of its nearer players for as long as it lasted.
+
+## The limit
+
+A pass must have every input that reached a gate 67 ms before its frame starts. The last batch that is sure to make a pass leaves from a look 4 ms before that start, so **a running gate must have the input within 62 ms** of its first arrival at either.
+Lines add up to 15 ms of jitter, which leaves 47 ms at the client. Two things follow.
+
+- **Nothing can be asked for.** The median player's answer comes after 146 ms, and so would a gate's request for copies. Whatever covers a first stall is sent always.
+- **Once is not enough.** Lines lose one packet in 200, and a stall strikes 280 players of a thread. And a copy starts the input's clock, so a stalled partner and a lost original miss the guard just as well. Each gate needs two packets within the 47 ms.
+
+A player who acts in every tick needs no packet for the second, as the next input carries it. So the least is 30 packets a second to each gate at the peak, where the partner had 8.
+
+## The options
+
+All are in the commit "Try four ways to give a gate's first stall a twin".
+
+| | The client | The partner |
+|---|---|---|
+| **Kept** | Sends each input to both gates at once, and to each again within 40 ms | Submits it, and answers only if the player's gate has lately stalled |
+| A | The same | Submits it, and always answers. Nobody asks for hedges |
+| B | Copies an input after 40 ms, with all that have been made since | As the first |
+| C | As the first | Drops a copy once it has had a heartbeat that the player's gate sent later. Otherwise it submits it after 45 ms |
+
+### In the simulator
+
+`cargo run --example stalling_gates 4 100`: one gate of six stalls for 50 to 200 ms every 1.5 s, and some machine for 5 to 45 ms eight times a second. Each cell is of 76,000 to 80,000 inputs, from 15 to 70 ms away and then from 70 to 200.
+Gaps between these players' inputs are drawn from 0 to 67 ms, so two in five need a packet for their repeat.
+
+| | Inputs missing for too long | The longest, ms | Answers: p50, p99 | For 100 inputs: packets to gates | From gates | Submissions |
+|---|---|---|---|---|---|---|
+| Before | 31; 8 | 143; 106 | 14, 46 | 131; 160 | 167; 169 | 137; 214 |
+| **Kept** | **0; 0** | 28; 34 | 17, 49 | 290; 294 | 168; 170 | 212; 212 |
+| The same, with no packet for a repeat | 0; 0 | 34; 35 | 17, 49 | 209; 210 | 167; 169 | 211; 211 |
+| A | 0; 0 | 37; 35 | 12, 43 | 290; 294 | 216; 217 | 212; 212 |
+| B | 0; 0 | 56; 40 | 15, 46 | 172; 174 | 168; 169 | 211; 212 |
+| C | 2; 4 | 102; 89 | 20, 60 | 291; 295 | 154; 156 | 123; 135 |
+
+Answers are timed from the first arrival at either gate. Jitter lets a copy overtake its original, and that is the 3 ms that the kept design seems to lose. Our C held hedged copies too, which is why its answers are slow.
+Six players on a stalling gate seldom meet a lost packet, so this table cannot tell one sending from two. From 200 to 300 ms away, 5 timely inputs were refused with no packet for a repeat, and none with it.
+
+### On real processes
+
+840 players with the lines of `peak.toml`, on three gates of one thread, which is a full house's load for a thread. The runs of each group were played **at the same time** on 16 cores, so that they shared their weather.
+The builds were of the dev profile, and the computer was full of other work: every run was void, as the bots fell behind. Trust the packets and the ratios, and no tail.
+
+| Inputs a second | | Packets of a player: up, down | Gates' cores | Against before | Typical answer, ms |
+|---|---|---|---|---|---|
+| 30 | Before | 63, 53 | 0.951 | | 27.9 |
+| | **Kept** | 86, 56 | 1.002 | **+5%** | 28.1 |
+| | A | 93, 60 | 1.050 | +10% | 26.7 |
+| 30 | Before | 64, 52 | 0.924 | | 27.5 |
+| | B | 68, 54 | 0.906 | -2% | 27.9 |
+| | C | 85, 55 | 0.950 | +3% | 27.9 |
+| 10 | Before | 43, 40 | 0.799 | | 25.5 |
+| | **Kept** | 61, 42 | 0.829 | **+4%** | 26.1 |
+| | B | 46, 42 | 0.781 | -2% | 25.9 |
+
+The log's cores did not differ. Gates so small have more fixed costs than a full house's, so expect 5 to 8% there, or 735 to 750 players a core where it was 779.
+
+## Why this one
+
+- **A** is the simplest, as it deletes the asking. It costs twice as much, and 7% of each player's bandwidth all the time, for 1.4 ms off a typical answer. A packet costs a gate about three times as much to send as to read.
+  A first stall is too rare to reach the 99th percentile of answers, and the asking covers the later ones.
+- **B** is free, and covers 199 in 200 of the inputs that a stall strikes. The guard is on the worst, and one long stall of one thread would still miss it more often than not.
+- **C** spares the log a third of its submissions, and is unsound. That a gate has read past a moment does not show that the original reached it. The copy has started the input's clock and is then dropped, so two lost packets miss the guard with no stall at all:
+  by arithmetic some hundreds of times in a full house. Its 45 ms also use up the time that a second packet needs. A sound C would have gates tell partners of each input, which is as much work as the log's answers are.
+
+The kept design also replaces four rules of the client: the copy at the last chance, the copy while an answer is overdue, the 10 s of wariness with its estimate of the line's losses, and the double copy of an input with no time to spare.
+Without the last, 38 timely inputs were refused in `missed_seals`, and with it 40.
+
+**Wrong guess.** From an older run we expected two packets for every input to cost 14% of the gates, and to put a full house under 700 players a core. But a partner only reads them, and acknowledges one in five.
+
+## What is left
+
+- Two lost packets in a row during a stall still miss the guard: by arithmetic once in about 140 long stalls of a thread.
+- A client of af424dcd copies as it did, and is covered only once its gate asks it to hedge.
+- A leader is sent each input twice, where it was 1.4 to 1.7 times. Only a shard that says it is backlogged ends the copies.

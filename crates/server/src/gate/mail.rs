@@ -139,7 +139,7 @@ impl Mailbox {
         updates.try_fold(Haste::None, |haste, update| {
             self.signals.backlog.add(Instant::now());
             let own = match () {
-                _ if update.starts_a_round() => Haste::AtOnce,
+                _ if update.is_worth_a_wake() => Haste::AtOnce,
                 _ if update.has_answers() => Haste::Answers,
                 _ if update.can_wait() => Haste::None,
                 _ => Haste::LikeAPacket,

@@ -46,7 +46,7 @@ Six players on a stalling gate seldom meet a lost packet, so this table cannot t
 ### On real processes
 
 840 players with the lines of `peak.toml`, on three gates of one thread, which is a full house's load for a thread. The runs of each group were played **at the same time** on 16 cores, so that they shared their weather.
-The builds were of the dev profile, and the computer was full of other work: every run was void, as the bots fell behind. Trust the packets and the ratios, and no tail.
+The builds were of the dev profile, and the computer was full of other work: every run was void, as the bots fell behind ([extracts](../benchmarks/runs/input-twins.json)). Trust the packets and the ratios, and no tail.
 
 | Inputs a second | | Packets of a player: up, down | Gates' cores | Against before | Typical answer, ms |
 |---|---|---|---|---|---|
@@ -70,13 +70,35 @@ The log's cores did not differ. Gates so small have more fixed costs than a full
 - **C** spares the log a third of its submissions, and is unsound. That a gate has read past a moment does not show that the original reached it. The copy has started the input's clock and is then dropped, so two lost packets miss the guard with no stall at all:
   by arithmetic some hundreds of times in a full house. Its 45 ms also use up the time that a second packet needs. A sound C would have gates tell partners of each input, which is as much work as the log's answers are.
 
-The kept design also replaces four rules of the client: the copy at the last chance, the copy while an answer is overdue, the 10 s of wariness with its estimate of the line's losses, and the double copy of an input with no time to spare.
+The kept design also replaces five rules of the client: the copy at the last chance, the copy while an answer is overdue, the 10 s of wariness with its estimate of the line's losses, the repeat after a copy to a silent partner, and the double copy of an input with no time to spare.
 Without the last, 38 timely inputs were refused in `missed_seals`, and with it 40.
 
-**Wrong guess.** From an older run we expected two packets for every input to cost 14% of the gates, and to put a full house under 700 players a core. But a partner only reads them, and acknowledges one in five.
+**Wrong guess.** From an older run we expected two packets for every input to cost 14% of the gates, and to put a full house under 700 players a core. But a partner only reads them, and seldom acknowledges them.
+
+## Far players
+
+A full house accepted 99.82% of the timely inputs from 250 to 300 ms away, against 99.9. In every run that band loses 0.6 to 1.4% in the two seconds after `peak.toml` makes lines 150 ms longer.
+Those players may not stamp ahead until they have proved that they are far, which takes 1.4 s. Meanwhile their inputs arrive on both sides of the window's end.
+
+We expected copies that leave at once to mend that, as a copy used to be timed by the line's old length. **They do not.** `cargo run --example missed_seals 4 list`, among noisy neighbours:
+
+| Timely inputs that were refused | From 200 to 250 ms, of 47,000 | From 250 to 300, of 45,000 | From 100 to 150 and then 150 more, of 63,000 | From 250 to 300 and then 150 more, of 58,000 |
+|---|---|---|---|---|
+| Before | 2 | 3 | 33 | 6 |
+| Both gates at once | 0 | 3 | 32 | 3 |
+
+All 32 came in the 1.3 s after the lines grew. Nearly all were in time at a gate that was stalled, and a few ms late at the other, by jitter. So there are two causes.
+
+- **The rehearsal's own.** On a fleet a copy was relayed 1.5 ms late at the median, and timed as if it had been punctual. One that was due in a window's last moment had to be refused, and counted against the venue. That is mended. By arithmetic it was up to half of these refusals, and no run has shown how much.
+- **An input that only a stalled gate has in time.** This is not mended. To accept the late copy would break P3, and to stamp ahead without proof would break the guard on near players.
+  The one sound cure is a seal that waits, for up to some 25 ms, when it holds a copy that is only just late and the player's other gate has not been heard since the window closed. Among 40,000 some players are always at that edge, so it would be in the tail of finality all the time. It was not built.
 
 ## What is left
 
 - Two lost packets in a row during a stall still miss the guard: by arithmetic once in about 140 long stalls of a thread.
+- A first stall still holds up answers, until the partner covers a tick.
+- [The scale model](../docs/scale-model.md) still has only far players copy.
 - A client of af424dcd copies as it did, and is covered only once its gate asks it to hedge.
 - A leader is sent each input twice, where it was 1.4 to 1.7 times. Only a shard that says it is backlogged ends the copies.
+  We also had a partner drop copies as soon as it knew of a backlog, a round trip before its clients. At a shard that was given four times what it could do, six shows had 3.2 to 4.8 submissions for an input with that, and 3.3 to 5.5 without, so it was not kept.
+  Those were mostly gates' resends. With [batches that go to every replica](a-twin-for-the-leader.md), four shows had 2.0.

@@ -1,5 +1,7 @@
 # Hedged inputs
 
+Clients now [send every input to both gates](a-twin-for-every-input.md), asked or not. What is left of hedging is that the partner answers.
+
 ## The problem
 
 No full house has held the guard on an input that is missing from provisional state: 100 ms at worst, against 177 to 305. Most also miss the 99th percentiles of acknowledgements and of inputs showing,

@@ -8,7 +8,7 @@ The report could not tell the two apart. But the slowest answer of a round reach
 ## What each wait is worth
 
 840 players with the lines of `peak.toml` and 30 inputs a second, on three gates of one thread and one shard, with 1 ms between machines and the log's files in memory. The four runs were played **at the same time** on 16 cores, in the dev profile.
-The computer was full of other work, and all four were void as the bots fell behind. So trust the medians and the packets, and not the tails.
+The computer was full of other work, and all four were void as the bots fell behind ([extracts](../benchmarks/runs/input-twins.json)). Two earlier tries collapsed, as the computer was starved. So trust the medians and the packets, and not the tails.
 
 | A thread is woken | An answer waits for a frame until, ms | Answers: p50, p99 | Packets to a player | Gates' cores |
 |---|---|---|---|---|

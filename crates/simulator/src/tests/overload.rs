@@ -41,7 +41,7 @@ fn a_slow_log_is_not_sent_ever_more_goes_on_sealing_drives_nobody_from_their_gat
     for inputs_a_second in [300, 100] {
         for show in with_a_log_that_does(inputs_a_second) {
             let (made, seconds) = (show.accepted + show.refused, (TOO_MUCH.end - TOO_MUCH.start).as_secs());
-            // With no overload it is 1.8 times, as half of these players are so far away that they copy every input.
+            // With no overload it is twice, as every input comes through both of its player's gates.
             assert!(show.submitted < made * 7 / 2, "{show:#?}");
             assert_eq!((show.resumes, show.lapses, show.received.skipped), (0, 0, 0));
             assert!(show.received.worst_finality < Duration::from_millis(800), "{show:#?}");

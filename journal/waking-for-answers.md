@@ -12,19 +12,21 @@ The computer was full of other work, and all four were void as the bots fell beh
 
 | A thread is woken | An answer waits for a frame until, ms | Answers: p50, p99 | Packets to a player | Gates' cores |
 |---|---|---|---|---|
-| Only for late answers | 32 | 28.1, 57.5 | 53.2 | 0.925 |
-| **For all** | **32** | **26.1, 55.9** | 53.1 | 0.933 |
+| **Only for late answers** | **32** | 28.1, 57.5 | 53.2 | 0.925 |
+| For all | 32 | 26.1, 55.9 | 53.1 | 0.933 |
 | Only for late answers | It does not | 23.3, 55.5 | 62.6 | 0.973 |
 | For all | 40 | 30.1, 56.3 | 48.1 | 0.919 |
 
 - **A wake buys 2 ms for 1% of the gates' time,** and no packet.
-- **The wait for a frame is 4.8 ms for 5%,** and ten packets a second. That is twice the price for each millisecond, and the cores went to [a twin for every input](a-twin-for-every-input.md). It is the next thing to buy.
+- **The wait for a frame is 4.8 ms for 5%,** and ten packets a second. That is twice the price for each millisecond, and the cores went to [a twin for every input](a-twin-for-every-input.md).
 - **Neither moves the 99th percentile.** The wait for a frame is already bounded by the input's age, and a thread was already woken for late answers. The tail is stalls and syncs.
 
-## What we do
+## Tried at a full house, and taken out
 
-A thread is woken for a message with 32 answers or more. At a full house that is its home shard's, four times in a tick. One player in seven there has strayed to a gate with other home shards, and to wake for their few answers would be twelve more wakes in a tick.
-Those still wait for a look, unless they are late. The table's runs had one shard and woke for all, which comes to the same for them.
+The commit "Wake a gate's thread for its home shard's answers" woke a thread for any message with 32 answers or more, and so four times in a tick. A gate's threads then had 1,147 wakes a second, where they had had 785.
+That build had other twins too, and slower processors, so what the wakes cost there is not known by itself. But it had 578 players a core, against a floor of 700, and the wakes do nothing for any guard. So both waits are as they were.
+
+If cores come free, the wake is the first thing to buy, and the wait for a frame the second.
 
 ## What was not built
 

@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
-use quayside_cluster::protocol::address::{GateId, ReplicaId, ShardId};
-use quayside_cluster::protocol::message::{Answers, GateHeartbeat};
+use quayside_cluster::protocol::address::{GateId, ReplicaId};
+use quayside_cluster::protocol::message::GateHeartbeat;
 use quayside_cluster::{Address, Message, Part};
 use quayside_wire::{
     Answer, Down, PlayerId, Purpose, Refusal, Seat, SessionId, Stamped, TICK, Time, Up, VERSION,
@@ -10,7 +10,7 @@ use quayside_world::{BodyId, InputNumber, Intent, Tick};
 
 use super::rig::{Rig, SCHEDULE, ms, ticket};
 use super::small_venue;
-use crate::{Carrier, ConnectionId, Update};
+use crate::{Carrier, ConnectionId};
 
 pub fn input(body: u32, number: u32, tick: Tick) -> Up<'static> {
     let input = Stamped { number: InputNumber(number), tick, intent: Intent::default() };
@@ -42,16 +42,6 @@ fn an_input_is_answered_within_the_guard_and_mostly_in_a_frames_packet() {
         assert!(answered.since(at) <= ms(38));
     }
     assert!(rig.packets.len() < 141 + 25, "{}", rig.packets.len());
-}
-
-#[test]
-fn a_busy_thread_is_woken_for_a_home_shards_answers_and_not_for_a_few_strays() {
-    let is_woken = |count| {
-        let answer = |body| (BodyId(body), InputNumber(1), Answer::Accepted(Tick(1)));
-        let answers = Answers { singles: (0..count).map(answer).collect(), ..Answers::default() };
-        Update::Answers { from: (ShardId(0), ReplicaId(0)), came: Time::default(), answers }.is_worth_a_wake()
-    };
-    assert_eq!([0, 6, 46].map(is_woken), [false, false, true]);
 }
 
 #[test]

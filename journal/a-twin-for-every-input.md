@@ -60,7 +60,7 @@ The builds were of the dev profile, and the computer was full of other work: eve
 | | **Kept** | 61, 42 | 0.829 | **+4%** | 26.1 |
 | | B | 46, 42 | 0.781 | -2% | 25.9 |
 
-The log's cores did not differ. Gates so small have more fixed costs than a full house's, so expect 5 to 8% there, or 735 to 750 players a core where it was 779.
+The log's cores did not differ. Gates so small have more fixed costs than a full house's, so we expect 5 to 8% there. That has not been measured by itself.
 
 ## Why this one
 
@@ -74,6 +74,21 @@ The kept design also replaces five rules of the client: the copy at the last cha
 Without the last, 38 timely inputs were refused in `missed_seals`, and with it 40.
 
 **Wrong guess.** From an older run we expected two packets for every input to cost 14% of the gates, and to put a full house under 700 players a core. But a partner only reads them, and seldom acknowledges them.
+
+## With the other twins
+
+These builds also have the twins for threads, leaders, owners and final ticks, so **none of this is the gain of this change alone.** Each scenario was played once, on a fresh seed, in the dev profile, with its files in memory, while the whole test suite ran on the same computer.
+
+| | Verdict | Answers: p50, p99 | Input shows, p99 | Missing, at worst | Worst band accepted, % |
+|---|---|---|---|---|---|
+| `stalling-gates.toml` | **Pass** | 19, 35 | 49 | 42 | 99.99 |
+| `noisy-neighbours.toml` | Void: bots waited up to 1.4 s | 20, 87 | 150 | 116 | 99.86 |
+| `bad-hosts.toml` | Void: bots waited up to 2.4 s | 36, 86 | 123 | 88 | 99.70 |
+
+In two full houses inputs were still missing for 175 and 122 ms at worst, which we did not trace. From 250 to 300 ms they accepted 99.93 and 99.94%, where two runs before had 99.84 and 99.86.
+
+The first of them had 578 players a core, on slower processors. We looked at taking out the packet that only repeats an input. Only far players, and those who act less often than every tick, send it.
+By arithmetic it is 2 to 3% of the gates in `peak.toml`, and without it one lost packet misses the guard. It stays.
 
 ## Far players
 

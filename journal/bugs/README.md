@@ -9,18 +9,16 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 
 | The line | Crate | Test |
 |---|---|---|
-| A clean stop leaves inputs unstored | `-p quayside` | `the_store_has_all_that_was_confirmed_in_whichever_order_the_parts_are_stopped` |
+| The archives' machines are stopped first | `-p quayside` | `the_store_has_all_that_was_confirmed_though_the_archives_machines_were_stopped_first` |
 | The other ways in which history is lost or left unstored | | **None** |
-| An archive's or a director's key | `log` | `the_log_takes_no_tick_to_be_stored_on_the_word_of_one_archive_of_three`, `the_log_keeps_no_checkpoint_that_one_director_has_made_up` |
+| A director's false ticks, or one key while both others are away | | **None** |
 | A gate's key | `log` | `a_gate_cannot_act_for_a_player_who_has_never_come_to_it`, `a_stolen_gate_key_cannot_fill_disks_that_hold_three_times_what_the_players_need`. **None** for a sim node's, or the feed's token |
 | A machine's parts read each other's keys | `operations` | `a_part_cannot_read_the_keys_of_the_others_on_its_machine` |
 | A restarted program is told cues again | `client` | `a_program_that_is_restarted_after_a_restore_is_told_no_moment_twice` |
-| A first venue with thousands of zones | `log` | `a_venues_zones_are_sent_to_a_part_only_when_they_change` |
-| Old moves count after a restore | `operations` | `a_restore_from_an_old_file_ends_all_moves_though_the_operators_clock_is_behind` |
-| An absent body stays | `log` | `an_absent_body_goes_though_no_leader_lasts_over_five_seconds` |
+| Old moves count after a restore; a vote of an earlier release splits; an old client's newcomer | | **None** |
 | The console's Stop | | The `test.fails` in `web/test/console-truth.test.ts` |
-| A log file with no limit; an archive that is far behind; a large terrain's arrival; cues behind a backlog; a damaged ledger in a switch; a shorter `[history]` on a full store; a trial that switches pruning off; contradicting entries; readers' limits | | **None** |
-| A rush at the doors, a fault or a zone's return at a full house | | **None.** They take many machines: `peak.toml`, `peak-losses.toml`, `peak-zone.toml` |
+| An archive that is far behind; a large terrain's arrival; cues behind a backlog; a damaged ledger in a switch; a shorter `[history]` on a full store; contradicting entries; readers' limits | | **None** |
+| A fault or a zone's return at a full house | | **None.** They take many machines: `peak.toml`, `peak-losses.toml`, `peak-zone.toml` |
 | Two restores use the same tick numbers | `store` | `a_later_restore_starts_beyond_an_earlier_though_the_clock_is_wrong` |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | A gate's machine loses most of its time | | **None.** `a_gate_that_runs_for_a_tenth_of_the_time_keeps_no_player_and_costs_no_far_newcomer_a_tick` allows for the refused inputs |
@@ -63,7 +61,6 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 | A thick crowd of over 4,500 has islands with newcomers on other nodes | `placement` | `all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd_that_no_node_could_step` |
 | A switch costs players more than its stop | `simulator` | `a_switch_costs_players_no_final_tick_once_its_stop_is_over` |
 | The last ticks before a switch are never sent | `-p quayside` | `the_last_final_ticks_can_be_asked_for_after_a_switch` |
-| A switch's vote can split | `operations` | `two_voters_decide_without_a_dead_third_though_one_has_given_up_by_itself` |
 | A ticket's seats | `log` | `one_ticket_is_given_no_more_than_six_seats_before_the_roll` |
 
 Some aims and limits have such a test too:

@@ -224,11 +224,11 @@ const _: () = {
 // Raft: heartbeats and elections.
 
 /// The longest that a leader sends its followers nothing.
-pub const RAFT_HEARTBEAT_EVERY: Duration = Duration::from_millis(6);
+pub const RAFT_HEARTBEAT_EVERY: Duration = Duration::from_millis(10);
 /// A follower that has heard its leader within this time refuses pre-votes.
-pub const LEASE: Duration = Duration::from_millis(13);
+pub const LEASE: Duration = Duration::from_millis(21);
 /// The first replica in the order campaigns after this much silence, and each of the others a little later.
-pub const FIRST_CAMPAIGNS_AFTER: Duration = Duration::from_millis(19);
+pub const FIRST_CAMPAIGNS_AFTER: Duration = Duration::from_millis(31);
 /// A leader that has not heard a majority for this long steps down.
 pub const QUORUM_PATIENCE: Duration = Duration::from_millis(200);
 

@@ -12,7 +12,7 @@ use quayside_cluster::timeouts::{BACKLOGGED_AFTER, INTAKE_KEEPS_FOR};
 use quayside_cluster::{Address, Message};
 
 /// A turn reads this many times what a wake decides, which is a quarter as much work.
-pub const READ_FOR_EACH_DECIDED: usize = 2;
+const READ_FOR_EACH_DECIDED: usize = 2;
 /// Of one gate. Beyond these the oldest go.
 const MOST_INPUTS: usize = 1 << 17;
 

@@ -129,29 +129,6 @@ impl Intake {
         Some((gate, inputs))
     }
 
-    pub fn len(&self) -> usize {
-        self.gates.values().map(GateQueues::len).sum()
-    }
-
-    /// The inputs for this tick and earlier ones, out of turn, with an equal share of the `room` for each gate. Returns
-    /// whether those are all.
-    pub fn take_closing(&mut self, tick: Tick, room: usize) -> (Vec<(Address, Vec<Submitted>)>, bool) {
-        let (share, mut are_all) = (room.div_ceil(self.turns.len().max(1)), true);
-        let closing = self.gates.iter_mut().map(|(&gate, queues)| {
-            let mut taken = Vec::new();
-            queues.fresh.inputs.retain(|&(_, input)| {
-                let is_taken = input.tick <= tick && taken.len() < share;
-                are_all &= is_taken || input.tick > tick;
-                taken.extend(is_taken.then_some(input));
-                !is_taken
-            });
-            (gate, taken)
-        });
-        let closing = closing.filter(|(_, taken)| !taken.is_empty()).collect();
-        self.turns.retain(|gate| self.gates[gate].len() > 0);
-        (closing, are_all)
-    }
-
     /// Drops what has waited too long, and notes whose inputs are left over.
     pub fn tidy(&mut self, now: Time, leads: bool) {
         self.gates.retain(|_, queues| {

@@ -41,7 +41,6 @@ use quayside_wire::{Answer, Refusal, Schedule, TICK, Time};
 use quayside_world::{BodyId, InputNumber, RULES_VERSION, TICKS_PER_SECOND, Tick};
 
 use super::control::NEVER_AHEAD_BY;
-use super::unread::READ_FOR_EACH_DECIDED;
 use super::{AT_ONCE, INPUTS_DECIDED_IN_A_WAKE, Job, Machine, encode};
 pub use batch::{Batch, OldInputs};
 use intake::Intake;
@@ -89,10 +88,6 @@ pub struct Shard {
     intake: Intake,
     standby: Standby,
     inputs_in_a_wake: usize,
-    /// Since the last wake. If they are a turn's share, more are probably unread.
-    inputs_read: usize,
-    /// As of this wake: what is left in the intake is for later ticks than the seal that is due.
-    has_all_that_close: bool,
     pace: Pace,
     /// As of this wake. A leader may not while it hands over.
     may_propose: bool,
@@ -123,8 +118,6 @@ impl Shard {
             intake: Intake::default(),
             standby: Standby::default(),
             inputs_in_a_wake: INPUTS_DECIDED_IN_A_WAKE,
-            inputs_read: 0,
-            has_all_that_close: false,
             pace: Pace::default(),
             may_propose: false,
             quotas: Quotas::default(),
@@ -197,26 +190,6 @@ impl Shard {
         if is_a_share && !self.intake.is_empty() {
             self.pace.note_full_wake(now);
         }
-    }
-
-    /// After a stall there is more to decide than a seal should wait for, and little of it is for that seal's tick. So that is
-    /// decided alone. Returns whether it has come to this.
-    fn serve_what_closes(&mut self, now: Time, log: &Consensus) -> bool {
-        let are_more_unread =
-            std::mem::take(&mut self.inputs_read) >= READ_FOR_EACH_DECIDED * self.inputs_in_a_wake;
-        self.has_all_that_close = false;
-        let is_behind = self.intake.len() >= READ_FOR_EACH_DECIDED * self.inputs_in_a_wake;
-        let Some(uncommitted) = self.uncommitted.as_ref().filter(|_| is_behind && self.may_propose) else {
-            return false;
-        };
-        let due = last_due(uncommitted.sealed, now, self.seal_times(now, log));
-        if due == uncommitted.sealed {
-            return false;
-        }
-        let (closing, are_all) = self.intake.take_closing(due, self.room(now));
-        closing.into_iter().for_each(|(gate, inputs)| self.decide(now, gate, inputs));
-        self.has_all_that_close = are_all && !are_more_unread;
-        true
     }
 
     fn warn_of_backlog(&mut self, now: Time, out: &mut Outbox<Job>) {
@@ -404,26 +377,25 @@ impl Shard {
             .map(|cluster_state| cluster_state.schedule)
     }
 
-    /// When each tick may be sealed. Never before the control group has, so that no one clock can seal the future.
-    fn seal_times(&self, now: Time, log: &Consensus) -> impl Fn(Tick) -> Time + Copy + use<> {
+    /// Proposes what is due, and returns when more will be.
+    fn propose(&mut self, now: Time, log: &mut Consensus) -> Time {
+        let (schedule, has_work) =
+            (self.schedule(), self.has_inputs_to_decide(now) && !self.pace.is_slow(now));
         let last =
             self.control_sealed.min(log.has_room_through(now, self.control.cluster_state().map(|it| &**it)));
         let last = if self.liveness.holds_seals(now) { Tick::OPENING } else { last };
-        let schedule = self.schedule();
-        move |tick| match schedule {
-            Some(schedule) if tick <= last => schedule.window_closes(tick) + GRACE,
-            _ => Time::NEVER,
-        }
-    }
-
-    /// Proposes what is due, and returns when more will be.
-    fn propose(&mut self, now: Time, log: &mut Consensus) -> Time {
-        let has_work = self.has_inputs_to_decide(now) && !self.pace.is_slow(now) && !self.has_all_that_close;
-        let seal_at = self.seal_times(now, log);
         let Some(uncommitted) = self.uncommitted.as_mut().filter(|_| log.may_propose()) else {
             return Time::NEVER;
         };
-        let mut due = last_due(uncommitted.sealed, now, seal_at);
+        // Never before the control group, so that no one clock can seal the future.
+        let seal_at = |tick: Tick| match schedule {
+            Some(schedule) if tick <= last => schedule.window_closes(tick) + GRACE,
+            _ => Time::NEVER,
+        };
+        let mut due = uncommitted.sealed;
+        while seal_at(due.next()) <= now {
+            due = due.next();
+        }
         let is_delayed = due > uncommitted.sealed && self.intake.delays_seal(now, has_work);
         if is_delayed {
             due = uncommitted.sealed;
@@ -483,15 +455,6 @@ fn parts_of<T: PartialEq + Copy>(
         let and_next = std::iter::from_fn(|| numbers.next_if(|next| next.1 == answer)).count() as u8;
         Some((Run { first, and_next, ..run }, answer))
     })
-}
-
-/// The last tick whose seal is due, or else the last that is `sealed`.
-fn last_due(sealed: Tick, now: Time, seal_at: impl Fn(Tick) -> Time) -> Tick {
-    let mut due = sealed;
-    while seal_at(due.next()) <= now {
-        due = due.next();
-    }
-    due
 }
 
 /// The first moment, a fair while after the `last` batch, that is a whole number of batches before `seal`.
@@ -556,10 +519,7 @@ impl Machine for Shard {
         match message {
             // The reserve is for seals. Their senders repeat them.
             Message::Submit(_) | Message::Inquiry(_) if log.lacks_space(now) => {}
-            Message::Submit(submit) => {
-                self.inputs_read += submit.inputs.len();
-                self.submit(now, from, submit)
-            }
+            Message::Submit(submit) => self.submit(now, from, submit),
             Message::PullInputs(pull) => {
                 self.pull_queue.take(now, from, self.is_an_owner(from), pull, &self.state)
             }
@@ -606,9 +566,7 @@ impl Machine for Shard {
         if self.pace.is_slow(now) {
             self.propose(now, log);
         }
-        if !self.serve_what_closes(now, log) {
-            self.serve_intake(now);
-        }
+        self.serve_intake(now);
         if self.uncommitted.is_some() && self.intake.is_empty() {
             self.pace.note_caught_up();
         }

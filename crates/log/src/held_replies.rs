@@ -20,12 +20,17 @@ use super::{AT_ONCE, Job, Machine};
 /// A reply that has waited this long is overdue: the usual keepers are slow, or have no majority. Those in reserve are then
 /// asked too, and one disk is enough.
 const OVERDUE_AFTER: Duration = Duration::from_millis(50);
+/// A shard's reply is overdue sooner: once a majority of keepers have taken twice as long as the first, and at least this long.
+/// Every tick and every answer in the venue would otherwise wait for the second quickest of the same few machines. See
+/// `journal/a-mark-and-its-second-disk.md`.
+const SHARDS_OVERDUE_FROM: Duration = Duration::from_millis(8);
 /// Whoever still wants it has asked again by then.
 const DROPPED_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 struct Held {
     since: Time,
+    overdue_after: Duration,
     /// It tells of no later entry.
     entry: LogEnd,
     to: Address,
@@ -36,7 +41,7 @@ struct Held {
 
 impl Held {
     fn is_overdue(&self, now: Time) -> bool {
-        now >= self.since + OVERDUE_AFTER
+        now >= self.since + self.overdue_after
     }
 
     fn answers(&self) -> usize {
@@ -110,7 +115,10 @@ impl HeldReplies {
             let place = queue.partition_point(|held| held.entry <= entry);
             // The wait for a later entry's mark has been a wait for this one's too.
             let since = queue.get(place).map_or(now, |later| later.since);
-            queue.insert(place, Held { since, entry, to, message, is_foretold: false });
+            queue.insert(
+                place,
+                Held { since, overdue_after: OVERDUE_AFTER, entry, to, message, is_foretold: false },
+            );
         }
     }
 
@@ -126,6 +134,11 @@ impl HeldReplies {
         let mut sent = 0;
         self.is_due = false;
         for queue in &mut self.queues {
+            for held in queue.iter_mut().take_while(|held| seals.is_some() && saved.covers(held.entry, true))
+            {
+                held.overdue_after =
+                    held.overdue_after.min(SHARDS_OVERDUE_FROM.max(now.since(held.since) * 2));
+            }
             let is_free = |held: &Held| saved.covers(held.entry, held.is_overdue(now));
             while let Some(mut held) =
                 queue.pop_front_if(|held| is_free(held) && (sent < share || held.answers() == 0))
@@ -180,7 +193,7 @@ impl HeldReplies {
         if self.is_due() {
             return now + AT_ONCE;
         }
-        let ends = |held: &Held| [OVERDUE_AFTER, DROPPED_AFTER].map(|wait| held.since + wait);
+        let ends = |held: &Held| [held.overdue_after, DROPPED_AFTER].map(|wait| held.since + wait);
         let oldest = self.queues.iter().filter_map(VecDeque::front);
         oldest.flat_map(ends).filter(|&end| end > now).min().unwrap_or(Time::NEVER)
     }
@@ -190,12 +203,39 @@ impl HeldReplies {
 mod tests {
     use quayside_cluster::protocol::address::{Group, NodeId, ReplicaId, ShardId};
     use quayside_cluster::protocol::entry::Entry;
-    use quayside_cluster::protocol::message::Inputs;
+    use quayside_cluster::protocol::message::{Answers, Inputs};
     use quayside_world::Tick;
 
     use super::*;
     use crate::encode;
     use crate::shard::{Batch, Shard};
+
+    /// When a reply leaves whose mark one keeper saves after so many milliseconds, and a majority after so many.
+    fn leaves_after_ms(is_a_shards: bool, [by_one, by_most]: [u64; 2]) -> u64 {
+        let (entry, start) = (LogEnd { term: 1, index: 1 }, Time(1 << 40));
+        let shard = Shard::new(crate::tests::settings(Group::Control, 0).layout, ShardId(0), ReplicaId(0));
+        let (mut replies, mut out) = (HeldReplies::default(), Outbox::default());
+        out.send(Address::Gate(Default::default()), Answers::default());
+        replies.hold(start, entry, &shard, 0, &mut out);
+        let has_left = |&ms: &u64| {
+            let now = start + Duration::from_millis(ms);
+            let marks =
+                [by_one, by_most, u64::MAX].map(|at| if ms >= at { entry } else { LogEnd::default() });
+            if [0, by_one, by_most].contains(&ms) || now >= replies.next_wake(now - AT_ONCE) {
+                let saved = Saved::default().with_group(marks.into_iter());
+                replies.release(now, saved, shard.seals().filter(|_| is_a_shards), 1, &mut out);
+            }
+            !out.messages.is_empty()
+        };
+        (0..1000).find(has_left).expect("it leaves")
+    }
+
+    #[test]
+    fn a_shards_reply_waits_for_a_second_keeper_only_while_that_keeps_up_with_the_first_and_always_for_one() {
+        let saves = [[3, 7], [3, 45], [15, 28], [15, 45], [40, 900], [300, 900]];
+        assert_eq!(saves.map(|it| leaves_after_ms(true, it)), [7, 8, 28, 30, 50, 300]);
+        assert_eq!(saves.map(|it| leaves_after_ms(false, it)), [7, 45, 28, 45, 50, 300]);
+    }
 
     /// Entry N seals tick N.
     #[test]

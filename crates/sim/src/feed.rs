@@ -181,13 +181,10 @@ impl Feed {
                 let pull = |_| shard_inputs.pull_for(self.lot, shard_inputs.sealed, covers.clone(), false);
                 shard_inputs.preview = shard_inputs.index.filter(|_| !covers.is_empty()).map(pull);
             }
-            // Where seals are quick, a preview is asked for only because one is late. Its leader is then the likeliest cause.
-            let is_suspect = self.usual <= QUICK_SEAL && shard_inputs.pull.is_some();
-            let patience = if is_suspect { Duration::ZERO } else { ASK_ANOTHER };
-            while let Some(pull) = shard_inputs.preview.as_mut().filter(|pull| context.now >= pull.again) {
+            if let Some(pull) = shard_inputs.preview.as_mut().filter(|pull| context.now >= pull.again) {
                 // If the leader has stalled, a follower has been sent the same inputs.
                 let (replica, again) = match std::mem::replace(&mut pull.tries, 1) {
-                    0 => (shard_inputs.source.leader(), context.now.max(starts) + patience),
+                    0 => (shard_inputs.source.leader(), context.now.max(starts) + ASK_ANOTHER),
                     _ => (shard_inputs.source.replica(0), Time::NEVER),
                 };
                 context.out.send(

@@ -86,18 +86,6 @@ fn no_frame_is_late_for_an_owner_that_stalls() {
     assert!(calm.frames_of_deputies <= 2 && show.frames_of_deputies >= 3, "{}", show.frames_of_deputies);
 }
 
-/// A pass would begin 26 ms into its tick if the leader were asked first, and 13 is usual.
-#[test]
-fn a_pass_does_not_wait_for_a_leader_that_has_stalled() {
-    let steal = Steal { from: Tenant::AnyReplica, stall_ms: 60..62, gap_ms: 140..160 };
-    let shows =
-        shows(0..3, |seed| Script { length: ms(13_000), ..Script::in_weather(6, vec![steal.clone()], seed) });
-    let count =
-        |is: fn(&Passage) -> bool| shows.iter().flat_map(|it| &it.passages).filter(|it| is(it)).count();
-    let (stalled, waited) = (count(|it| it.sealed > ms(322)), count(|it| it.predicted > ms(24)));
-    assert!(stalled >= 6 && 3 * waited < stalled, "{waited} passes waited, and {stalled} seals");
-}
-
 /// One gate of three stalls again and again.
 fn with_a_stalling_gate(delay_ms: Range<u64>, stall_ms: u64, gap_ms: u64) -> Vec<Summary> {
     let steal =

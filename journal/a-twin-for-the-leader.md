@@ -21,14 +21,13 @@ So the leader did hand over, in 7 ms, but only as the spell was ending. It was t
    Gates no longer seek a shard's leader, give followers urgent copies, or send a successor anything again. They send an input again once later ones have been answered, or after the 200 ms, and otherwise eight at a time to find out.
 2. **A quick hand-over.** A shard's leader gives way once the median of its last seven heartbeats' lags is over 8 ms, and twice a follower's. That takes about 50 ms of a spell, and one stall cannot do it. It still happens only once in 3 s.
 3. **Catching up.** A leader that has emptied its queue is no longer taken for slow. It serves the newest first only after 100 ms, and not 30. An entry holds 8,192 answers, as every input now comes through two gates.
-4. **A late seal is a sign.** Where seals are usually quick, an owner that lacks one asks the leader and a follower for the preview at once.
 
 A follower previews only what its log does not rule out: nothing for a body that has left, from a replaced session, under another schedule, or with a number that has its answer.
 An input that is then refused all the same stays in provisional state until its tick is final, as one that a fallen leader had accepted always has. Raft's rules and the marks are as they were.
 
 ## What each gains
 
-All of this is in virtual time, and none of it has been timed by itself on real processes. The first step has the twin and the rule for resends together.
+These tables are in virtual time, and none of it has been timed by itself on real processes. The first step has the twin and the rule for resends together.
 
 [The scale model](../docs/scale-model.md) with a full house's messages and noisy hosts, one seed of 8 s. With `--spell-ms 600 --spell-percent 55` each leader has a spell every 3.5 s, which is far worse than the fleet. Figures are p99 and worst, in ms.
 
@@ -57,6 +56,9 @@ With one shard of 10,000 players, two copies of each input, its real work and th
 
 At eight times what a shard can do (`flood`), none of 32 shows had a late tick. The worst took 388 ms.
 
+**On a fleet,** with that day's other changes and on other machines, the seals of each of nine leaders took 318 to 334 ms at p99, and 351 at worst. The two earlier runs had 316 to 346, and 367.
+The lead changed 15 times in 30 s, a few times for no gain. Batches came to 17,600 and 109 MB a second, and the log took 6.1 cores. Answers were no quicker, as [they waited for marks](a-mark-and-its-second-disk.md).
+
 ## What it costs
 
 | In the scale model, with no spells, two seeds | Before | After |
@@ -78,6 +80,7 @@ So where leaders only have short stalls, **the twin makes the typical tick a mil
 | Followers drop each input as its entry is applied | None | A look-up for each input doubled their work, from 0.6 cores to 1.3, and lanes wait for them. Announcements were 4 ms later. Not committed |
 | Owners ask both followers for every preview | An input shows 0.5 to 1.4 ms sooner at the median, and the leader saves up to 0.1 core | Twice the previews, and 0.2 cores more at followers. Its effect on the seal had either sign. Not committed |
 | They ask one follower | The same saving | Inputs show 2 ms later, as followers are on the worse machines. Not committed |
+| When a quick seal is late, owners ask the leader and a follower at once ("Ask a follower for a preview at once when a quick seal is late") | With stalls of 60 ms, passes end at 27 ms at p99 and not 28 | We had expected 10 ms, and did not find out why not |
 | An election after 19 ms of silence, not 31 ("Try an election after 19 ms of silence") | With stalls of 60 ms the worst seal is at 336 ms and not 347, and answers take 22 at p99 and not 31 | When every machine loses half its time: 71 elections for 18, 33 late ticks for 21, and a worst seal of 484 ms for 377. More patience at slow replicas may mend that. The fleet's leaders had no stall of over 50 ms to gain from |
 | A closing tick's inputs are decided first, and the seal waits for no others ("Try deciding a closing tick's inputs first, and sealing without the rest") | None | `shaky_leader` had 110 and 184 refused, for 60 and 127, and one flood in six had a late tick. With that example's tiny shares it may not have been a fair trial |
 

@@ -14,6 +14,7 @@ A real player does not stall with their gate, and a partner is there to cover fo
 | 5 | A histogram's greatest value was the top of its bucket, so 299.3 kbit read as 300.7 | Against | It is exact to a tenth, rounded up |
 | 6 | Machines whose clocks were 50 to 100 ms apart gave a `fail`, with 208,214 inputs "accepted after their window" | Both ways | The run is void if a probe came over 5 ms before it was sent |
 | 7 | Only packets towards a gate counted as a relay's delay | A stuck relay could pass for the venue's fault | Both ways count, and a second voids the run |
+| 8 | A partner's provisional frame that lacked an input was passed over, if the own gate's later one had overtaken it | For the venue | It counts |
 
 Nothing is taken off for a bot's slow reading. If every copy is read late, the tick is late.
 
@@ -47,17 +48,23 @@ In the third run the witnesses' answers were slow too, at 82 ms, so that one was
 | Read the relays' mail before the sockets | The machine's tunnel stalls too, so the mail comes later still |
 | Hold all packets for a while, and give them to the witness in order of time | Every packet is copied and leaves the cache, and no wait is long enough |
 | **Keep each tick's receipt open** | 1.3 KB for each bot, and one more cache line a tick |
-| Keep every answer open likewise | An input's record would outgrow its 32 bytes. The guard is a count of those over 50 ms, so holding only those gives the same verdict |
+| Keep every answer open likewise | An input's record would outgrow its 32 bytes. The guard is a count of those over 50 ms, so only those are held |
 
 ## Witnesses
 
 Six for each gate fell on its three threads by chance, which left one thread in eleven with none. They now choose the first byte of their first connection id, by which the kernel picks the thread.
 A gate that sheds players may still send its witnesses away, so each late tick says whether any had it from that gate.
 
+## What noting packets ahead broke
+
+- A review found that an input which its dead gate held up no longer counted as in its window, since its copy had been noted already. It counts again.
+- Two full houses of four broke P6 just after the script, for up to four bodies. By our reading, their last packets had been noted and were still with a relay when the bots ended. A last silence may now begin with the last packet that the bot sent itself, at most a second before the end. No full house has confirmed that.
+
 ## What is still wrong
 
 - **An input for a bot's own gate waits in the stalled machine.** If it then misses its window and has no copy, it is not counted as in it, though a real one would have been. That errs for the venue, and only witnesses show it.
 - A packet that a relay has been given escapes a `stall` or `reconnect` cue which begins in the next 300 ms. That was 50.
-- Provisional state is timed by the copy that reaches the bot first.
+- The ages of provisional state are those of the copy that reaches the bot first, which errs against the venue.
+- If the own gate's answer is quick for an original that went late, a partner's slow but earlier answer to the copy is not counted. That errs for the venue.
 - A thread that stalls while it holds a group's sockets still keeps anyone else from reading them. Sending outside that lock might halve the risk, and was not built.
 - **Bots cost what they did.** In a profile at 30 inputs a second no function of theirs had over 4%, the kernel had 33%, and relays and trunks about 2%.

@@ -75,6 +75,7 @@ pub fn inputs(evidence: &Evidence) -> Inputs {
         unanswered: everyone.unanswered,
         in_window_accepted_share: share(all.in_window_accepted, all.in_window),
         delivered_in_window_accepted_share: share(all.delivered_in_window_accepted, all.delivered_in_window),
+        relayed_past_window: all.relayed_past_window,
         too_old_to_tell: everyone.too_old_to_tell,
         by_delay: Band::all().zip(total.inputs).map(band).collect(),
         refused_with_ms_to_spare: (&total.refused_with_ms_to_spare).into(),

@@ -84,6 +84,8 @@ pub struct InputCounts {
     /// Went onto the socket before their tick's window closed, or would have if their gate had been running.
     pub in_window: u64,
     pub in_window_accepted: u64,
+    /// Refused, and not in their window only because a relay's turn came just after it had closed.
+    pub relayed_past_window: u64,
     /// The same, with the real network's transit and the error of the bots' clock allowed for.
     pub delivered_in_window: u64,
     pub delivered_in_window_accepted: u64,
@@ -104,6 +106,7 @@ impl AddAssign for InputCounts {
         self.too_old_to_tell += other.too_old_to_tell;
         self.unanswered += other.unanswered;
         self.in_window += other.in_window;
+        self.relayed_past_window += other.relayed_past_window;
         self.in_window_accepted += other.in_window_accepted;
         self.delivered_in_window += other.delivered_in_window;
         self.delivered_in_window_accepted += other.delivered_in_window_accepted;

@@ -303,6 +303,8 @@ pub struct Inputs {
     pub in_window_accepted_share: Option<f64>,
     /// The same, with the real network's transit and the error of the bots' clock allowed for. No guard uses it.
     pub delivered_in_window_accepted_share: Option<f64>,
+    /// On a fleet: refusals that are in neither share, as their copies were due in the window and left just after it.
+    pub relayed_past_window: u64,
     pub too_old_to_tell: u64,
     pub by_delay: Vec<DelayBand>,
     /// Of those that were in their window and refused as late. A millisecond or less points to clocks or the network.

@@ -197,7 +197,9 @@ impl Player {
             (_, Some(held)) => held.push(due, bytes),
             (Due::Up(on, _), None) => {
                 // A stall may have held it back since before a move.
-                let has_gone = board.send(on, bytes) || board.send_by_relay(on, now, bytes);
+                let is_sent_here = board.send(on, bytes);
+                self.witness.iter_mut().filter(|_| is_sent_here).for_each(|it| it.last_sent_here = now);
+                let has_gone = is_sent_here || board.send_by_relay(on, now, bytes);
                 return self.witness_sending(now, on, (bytes, has_gone), group_state);
             }
             (Due::UpToRelay(on, at), None) => {
@@ -381,6 +383,7 @@ impl Player {
 
     pub fn bow_out(mut self, now: Time, watch: &mut Watch) {
         self.attention.iter_mut().for_each(|attention| attention.close(now, watch));
+        self.witness.iter_mut().for_each(|witness| witness.note_end_of_relays(now));
         self.abandon_join(now, watch);
         self.end_wait(now, None, watch);
         self.close_life(now, false, watch);

@@ -55,16 +55,11 @@ impl Showing {
         Showing(NonZero::new(shown).unwrap_or(NonZero::<u16>::MIN), missing)
     }
 
-    fn record(self, (body, gate): (BodyId, u16), (number, entry): (InputNumber, &Entry), watch: &mut Watch) {
+    fn record(self, whose: (BodyId, u16), input: (InputNumber, &Entry), watch: &mut Watch) {
         // Half a step less, as the samplers round up again.
         let [shown, missing] = [self.0.get(), self.1].map(|tenths| (f64::from(tenths) - 0.5) / 10.0);
         watch.samplers.input_shows_ms.record(shown);
-        watch.samplers.input_missing_ms.record(missing);
-        if missing > watch.counts.worst.longest_missing.map_or(0.0, |worst| worst.ms) {
-            let (stamp, since) = (entry.stamp, entry.at.max(watch.start_of(entry.stamp)));
-            watch.counts.worst.longest_missing =
-                Some(WaitingInput { ms: missing, since, body, number, stamp, gate, unread_ms: None });
-        }
+        watch.input_was_missing(missing, whose, input);
     }
 }
 
@@ -159,8 +154,9 @@ pub struct InputTracker {
     answered: u32,
     /// The highest number that provisional state has shown.
     shown: u32,
-    /// The latest tick whose provisional state has come.
+    /// The latest tick whose provisional state has come, and the latest time at which any was read.
     last_seen: Tick,
+    last_seen_at: Time,
     /// The lowest numbers that were sent since the last tidying, and before it.
     lowest_sent: [Option<u32>; 2],
     pub answer_times: AnswerTimes,
@@ -181,6 +177,7 @@ impl InputTracker {
             answered: last_input.0,
             shown: last_input.0,
             last_seen: Tick::OPENING,
+            last_seen_at: Time::default(),
             lowest_sent: [None; 2],
             answer_times: AnswerTimes::default(),
             accepted: Tally::default(),
@@ -328,8 +325,14 @@ impl InputTracker {
     pub fn held_up(&mut self, at: Time, numbers: impl Iterator<Item = InputNumber>, watch: &Watch) {
         for number in numbers {
             let Some(entry) = self.entry(number) else { continue };
+            let is_timely = at <= watch.start_of(entry.stamp) + INPUT_WINDOW;
+            if is_timely {
+                // A copy may have been noted ahead of its time. Whatever becomes of that, this was in the window.
+                entry.timely_packets = MANY;
+                entry.was_held_up |= entry.arrived && at < entry.at;
+            }
             if !entry.arrived && !entry.was_held_up {
-                entry.was_held_up = at <= watch.start_of(entry.stamp) + INPUT_WINDOW;
+                entry.was_held_up = is_timely;
             } else if entry.own_gate_after == NOT_YET {
                 // From here on the wait is not the link's.
                 entry.reach_own_gate(at);
@@ -398,7 +401,10 @@ impl InputTracker {
     /// Provisional state for `tick` has come, in which the body has had its inputs up to `last`.
     pub fn show(&mut self, now: Time, tick: Tick, last: InputNumber, watch: &mut Watch) {
         let last_without = self.last_seen;
-        self.last_seen = last_without.max(tick);
+        if tick < self.last_seen && now < self.last_seen_at {
+            self.show_overtaken(tick, last, watch);
+        }
+        (self.last_seen, self.last_seen_at) = (last_without.max(tick), self.last_seen_at.max(now));
         while self.shown < last.0.min(self.next_number().0 - 1) {
             let (honest, whose, number) = (self.honest, (self.body, self.gate), InputNumber(self.shown + 1));
             // One that is for a later tick has been overtaken by a newer input, and will never be the last to show.
@@ -414,6 +420,22 @@ impl InputTracker {
                 }
             }
             self.shown += 1;
+        }
+    }
+
+    /// A relay has brought a tick that was read before a later one, which got here first. What that showed was missing from this.
+    fn show_overtaken(&mut self, tick: Tick, last: InputNumber, watch: &mut Watch) {
+        let (honest, whose) = (self.honest, (self.body, self.gate));
+        for number in (last.0.saturating_add(1).max(self.first)..=self.shown).map(InputNumber) {
+            let Some(entry) = self.entry(number).filter(|it| it.arrived && honest && it.stamp <= tick) else {
+                continue;
+            };
+            let ms = millis_between(entry.at.max(watch.start_of(entry.stamp)), watch.start_of(tick.next()));
+            match (entry.outcome, &mut entry.showing) {
+                (Some(Outcome::Accepted), _) => watch.input_was_missing(ms, whose, (number, entry)),
+                (_, Some(showing)) => showing.1 = showing.1.max(Showing::new([ms; 2]).1),
+                _ => {}
+            }
         }
     }
 
@@ -471,6 +493,20 @@ impl InputTracker {
 }
 
 impl Watch {
+    fn input_was_missing(
+        &mut self,
+        ms: f64,
+        (body, gate): (BodyId, u16),
+        (number, entry): (InputNumber, &Entry),
+    ) {
+        self.samplers.input_missing_ms.record(ms);
+        if ms > self.counts.worst.longest_missing.map_or(0.0, |worst| worst.ms) {
+            let (stamp, since) = (entry.stamp, entry.at.max(self.start_of(entry.stamp)));
+            self.counts.worst.longest_missing =
+                Some(WaitingInput { ms, since, body, number, stamp, gate, unread_ms: None });
+        }
+    }
+
     /// Once for each input: at its first answer, or when it is retired.
     fn count(&mut self, entry: &Entry, honest: bool, gate: u16) {
         let closes = self.start_of(entry.stamp) + INPUT_WINDOW;
@@ -496,6 +532,7 @@ impl Watch {
                 unanswered: entry.outcome.is_none().into(),
                 accepted_past_window: (accepted && is_past_window).into(),
                 in_window: in_window.into(),
+                relayed_past_window: (left_late && !in_window).into(),
                 in_window_accepted: (in_window && accepted).into(),
                 delivered_in_window: delivered_in_window.into(),
                 delivered_in_window_accepted: (delivered_in_window && accepted).into(),

@@ -42,6 +42,11 @@ impl Speech {
         silence
     }
 
+    /// Those that were handed over after this time may never leave.
+    pub fn doubt_after(&mut self, time: Time) {
+        self.last.start = self.last.start.min(time);
+    }
+
     /// Something that was handed over may have left as late as this.
     pub fn note_left_by(&mut self, time: Time) {
         let span = if time < self.last.start { &mut self.before } else { &mut self.last };

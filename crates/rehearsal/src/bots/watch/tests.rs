@@ -506,5 +506,58 @@ fn a_refused_input_was_in_its_window_unless_every_packet_that_was_meant_to_be_le
         });
         let counts = record.total(|_, _| true).inputs[1];
         assert_eq!([counts.sent, counts.refused, counts.in_window], [1, 1, in_window]);
+        assert_eq!(counts.relayed_past_window, 1 - in_window);
+    }
+}
+
+#[test]
+fn a_partners_frame_that_lacks_an_input_counts_though_a_later_one_that_has_it_reached_the_bot_first() {
+    // The input arrives at 10 ms. Tick 104, which ends at 167, lacks it.
+    let frames = [(160, 1, 104, 0), (220, 0, 106, 1)];
+    for (order, is_answered_first) in [([0, 1], true), ([1, 0], true), ([0, 1], false), ([1, 0], false)] {
+        let record = watched(|[one, _]| {
+            let input = send(one, 10);
+            let accept = |one: &mut (Witness, Watch)| {
+                one.0.input_tracker.answer(at(40), input, Answer::Accepted(Tick(100)), &mut one.1);
+            };
+            is_answered_first.then(|| accept(one));
+            for (millis, gate, tick, last) in order.map(|nth| frames[nth]) {
+                let tier = Tier::Own { last_input: InputNumber(last) };
+                show_from(one, (millis, gate), Tick(tick), tier, &[view(1, 0)]);
+            }
+            accept(one);
+        });
+        assert_eq!(record.total(|_, _| true).input_missing_ms.max(), Some(156.7), "{order:?}");
+    }
+}
+
+#[test]
+fn an_input_that_a_dead_gate_held_up_in_its_window_is_in_it_however_late_its_copy_leaves() {
+    for (copy, left) in [(297, 301), (299, 301), (335, 335)] {
+        let record = watched(|[(witness, watch), _]| {
+            let (tracker, number) = (&mut witness.input_tracker, InputNumber(1));
+            let input = Stamped { number, tick: Tick(100), intent: Intent::default() };
+            tracker.made(at(0), input, Band(1), Lead::None, watch);
+            tracker.sent(at(copy), true, [number].into_iter(), watch);
+            tracker.held_up(at(298), [number].into_iter(), watch);
+            tracker.left_later(at(copy)..at(left), [number].into_iter(), watch);
+            tracker.answer(at(360), number, Answer::Refused(Refusal::Late), watch);
+        });
+        let counts = record.total(|_, _| true).inputs[1];
+        assert_eq!([counts.in_window, counts.relayed_past_window], [1, 0], "{copy}");
+    }
+}
+
+#[test]
+fn a_players_last_silence_may_have_begun_before_the_packets_that_a_relay_still_had_at_the_end() {
+    for (relayed, surely_from) in [(None, 500), (Some(1200), 1200)] {
+        let record = watched(|[(witness, _), _]| {
+            witness.spoke(at(500), Some(0));
+            witness.last_sent_here = at(500);
+            relayed.into_iter().for_each(|millis| witness.spoke(at(millis), Some(1)));
+            witness.note_end_of_relays(at(1000));
+        });
+        let last = record.lives[0].silences.last().unwrap();
+        assert_eq!((last.from, last.surely().start), (at(500), at(surely_from)));
     }
 }

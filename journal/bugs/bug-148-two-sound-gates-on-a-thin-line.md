@@ -44,3 +44,5 @@ We did not trace which change did it, and a build a few commits earlier still ha
 
 **It is only rarer.** Of 96 further shows, with the cut at the same moments, three passed the budget, by up to 4.2%, and another had one late cue.
 So whether the first 24 show it is a toss of a coin at each deal, and their test is an expected failure again, which goes on through 240 more shows until one does. No test shows the late cue, as it would take hundreds of shows to be sure of one.
+
+**The large overruns** were [a replaced partner for which no room was left](bug-room-for-a-replaced-partner.md). About one show in twenty still passes the budget, by up to 9%.

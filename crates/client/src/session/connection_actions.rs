@@ -283,7 +283,15 @@ impl Session {
         for envelope in envelopes(packet) {
             match Down::decode(envelope?)? {
                 Some(Down::Close(_) | Down::Left { .. }) => self.end_old_seat(),
-                Some(message) => self.hear_cover(now, message, &mut tell),
+                Some(message) => {
+                    if let (Down::Frame(_), Some(old)) = (&message, &mut self.old_seat)
+                        && !std::mem::replace(&mut old.has_sent, true)
+                        && !old.was_own
+                    {
+                        self.standby.naming.note_former();
+                    }
+                    self.hear_cover(now, message, &mut tell)
+                }
                 None => {}
             }
         }

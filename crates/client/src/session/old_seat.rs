@@ -18,6 +18,8 @@ pub struct OldSeat {
     pub duty: Duty,
     /// It was the player's own gate.
     pub was_own: bool,
+    /// It has sent a frame since it became the old one.
+    pub has_sent: bool,
     may_cover: bool,
     /// The gate that it is to cover for, if it must be told and that is known.
     gate: Option<u16>,
@@ -35,13 +37,22 @@ pub enum Duty {
 
 impl OldSeat {
     pub fn of_gate(hush_due: Duration, may_cover: bool) -> OldSeat {
-        OldSeat { duty: Duty::Hushed, was_own: true, may_cover, gate: None, tell_due: hush_due, tellings: 0 }
+        OldSeat {
+            duty: Duty::Hushed,
+            was_own: true,
+            has_sent: false,
+            may_cover,
+            gate: None,
+            tell_due: hush_due,
+            tellings: 0,
+        }
     }
 
     pub fn of_partner() -> OldSeat {
         OldSeat {
             duty: Duty::Covers,
             was_own: false,
+            has_sent: false,
             may_cover: true,
             gate: None,
             tell_due: NEVER,

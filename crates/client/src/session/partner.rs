@@ -46,6 +46,11 @@ impl Naming {
         }
     }
 
+    /// A partner that has been replaced turns out to be sending, and the gate may not hear that from it.
+    pub fn note_former(&mut self) {
+        self.is_news = true;
+    }
+
     pub fn is_news(&self, has_former: bool) -> bool {
         self.is_news && !(has_former && self.has_told_of_former)
     }

@@ -129,8 +129,9 @@ impl Partnership {
         if !peer.is_some_and(|peer| self.holds_with(peer)) {
             self.has_another |= self.is_in_use();
             if self.is_ready() {
-                // One that is not heard and still sends is kept as the standby, of which the player tells.
-                self.former = self.peer(peers).filter(|it| !it.is_away).map(|it| Former::Partner(it.gate));
+                // One that is not heard may still be sending. A low budget has no room to spare for that, and goes by the player's word.
+                let former = self.peer(peers).filter(|it| !(it.is_away && self.is_impatient));
+                self.former = former.map(|it| Former::Partner(it.gate));
             } else if self.serial > 0 && self.former.take_if(|it| matches!(it, Former::Gate(_))).is_some() {
                 self.has_another = true;
             }

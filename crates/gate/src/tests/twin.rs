@@ -2,11 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use quayside_wire::Tier;
+use quayside_cluster::protocol::address::GateId;
+use quayside_cluster::protocol::message::{GateHeartbeat, Partners};
+use quayside_wire::{PartnerState, Roles, Tier};
 use quayside_world::Tick;
 
 use super::ceiling::{Pair, oldest_final};
 use super::rig::{SCHEDULE, ms};
+use crate::Out;
+use crate::peers::{Own, Peers};
+use crate::players::Partnership;
+use crate::twin::Budget;
 
 /// The first of the players has the full budget, and the last the lowest.
 const FULL: u32 = 1;
@@ -89,4 +95,31 @@ fn a_final_tick_that_comes_a_tick_later_than_usual_waits_for_no_round_if_there_i
         finals.map(|(at, scene)| at.since(SCHEDULE.start_of(scene.tick))).max().unwrap()
     };
     assert!(oldest(30) <= ms(373) && oldest(80) > ms(377), "{:?}", [30, 80].map(oldest));
+}
+
+/// It may only be cut off from this gate, and be covering for it.
+#[test]
+fn a_gate_leaves_room_for_a_silent_partner_until_the_player_has_reached_the_next() {
+    let (mut peers, mut now) = (Peers::default(), SCHEDULE.starts);
+    peers.set_regulars(now, Partners { gates: vec![GateId(1), GateId(2)], ..Partners::default() });
+    let mut hear_from = |now, gate| {
+        let heartbeat = GateHeartbeat { address: Some("partner:1".into()), ..GateHeartbeat::default() };
+        peers.hear_heartbeat(now, GateId(gate), heartbeat);
+        let (spare, sent, offered, foremost, overloaded, lag, address) = Default::default();
+        let own = Own { spare, sent, offered, foremost, overloaded, lag, address };
+        peers.wake(now, SCHEDULE, own, &mut Out::default()).unwrap()
+    };
+    let roles = |serial, partner| Roles { serial, partner, ..Roles::default() };
+    let (mut partnership, table) = (Partnership::default(), hear_from(now, 1));
+    partnership.name(table.get(GateId(1)), &table);
+    partnership.hear(roles(1, PartnerState::Ready), Tick::OPENING);
+
+    now = now + ms(1_300);
+    let table = hear_from(now, 2);
+    partnership.name(table.get(GateId(2)), &table);
+    let is_alone = [PartnerState::Dialling, PartnerState::Ready].map(|state| {
+        partnership.hear(roles(2, state), Tick::OPENING);
+        partnership.alone_until(now, Budget::Ample, &table) > now
+    });
+    assert_eq!(is_alone, [false, true]);
 }

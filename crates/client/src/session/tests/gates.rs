@@ -545,3 +545,24 @@ fn final_ticks_go_on_through_a_partner_though_the_login_service_takes_over_three
         stage.ended
     );
 }
+
+/// Bug 148. The gate has replaced it as it cannot hear it, and would otherwise use all of the player's budget.
+#[test]
+fn a_gate_is_told_at_once_that_the_partner_which_it_has_replaced_is_sending() {
+    use quayside_wire::{FrameWriter, Roles, Seat, Tier, Up, envelopes};
+
+    let mut stage =
+        Stage::with_partner(1, Link { delay_ms: 250, jitter_ms: 0, loss: 0.0, duplicate: 0.0 }, 2);
+    stage.rename_partner("another:1");
+    stage.play(ms(400), 0);
+    let tells_of_a_former = |stage: &mut Stage| {
+        let packet = stage.session.transmit(stage.now, 0).unwrap_or_default();
+        let mut said = envelopes(&packet).flatten().flat_map(Up::decode);
+        said.any(|it| matches!(it, Up::Roles(Roles { has_former: true, .. })))
+    };
+    assert!(!tells_of_a_former(&mut stage));
+    let (mut frame, tier) = (Vec::new(), Tier::Final { digest: Default::default() });
+    FrameWriter::write_blank(Seat(0), [(*stage.finals.last().unwrap(), tier)], &mut frame);
+    stage.session.receive_on(stage.now, 2, &frame);
+    assert!(tells_of_a_former(&mut stage));
+}

@@ -10,7 +10,7 @@ use quayside_cluster::protocol::message::{Endings, NotLeader, SessionReply, Unto
 use quayside_cluster::timeouts::LAPSE_AFTER;
 use quayside_cluster::timeouts::{ROLL_EVERY_SWEEPS, SWEEP_EVERY};
 use quayside_cluster::{Address, Event, Layout, Message};
-use quayside_wire::{Envelope, FINAL_WITHIN, NO_BODY, Pong, Reason, TicketChecker, Time, Up, envelopes};
+use quayside_wire::{Envelope, NO_BODY, Pong, Reason, TicketChecker, Time, Up, envelopes};
 use quayside_world::BodyId;
 
 use super::batch::{Batch, Queued};
@@ -280,14 +280,7 @@ impl Frontend {
             }
             Update::Announcement(came, announcement) => {
                 self.sessions.partners.lag.note_announced(announcement.tick, announcement.at);
-                let due = self
-                    .context
-                    .config
-                    .as_ref()
-                    .map(|it| it.terms.schedule.start_of(announcement.tick) + FINAL_WITHIN);
-                if self.context.announcements.hear(came, &announcement) && due.is_some_and(|due| came > due) {
-                    self.egress.heard_late = announcement.tick;
-                }
+                self.context.announcements.hear(came, &announcement);
                 if announcement.tick == self.context.announcements.latest() {
                     let board = announcement.show.as_ref().map(|news| news.board.clone());
                     self.egress.board = board.filter(|board| board.module != 0);

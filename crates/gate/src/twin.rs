@@ -21,6 +21,8 @@ const MOST_PATIENCE: [Duration; 2] = [Duration::from_millis(25), Duration::from_
 const STOPPED_AFTER: u32 = 3;
 /// By [`Budget`]: the partner's buckets take this long to fill again after a tick, so it says for as long that it is covering.
 const COVERING_FOR: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(100)];
+/// Ticks that share a frame cost less each.
+const MOST_AT_ONCE: u64 = 3;
 const WORDS_KEPT: usize = 15;
 /// By step: the delay that counts as usual, of those in order. Rounds differ by chance more than hops do.
 const USUAL: [usize; 2] = [7, 10];
@@ -116,7 +118,11 @@ impl Twin {
             let next = deadlines.filter(|&(tick, _)| Some(tick) > overdue).map(|(_, due)| due).min();
             if let Some(last) = overdue {
                 let run = Some(covered.map_or(done.next(), |run| *run.start())..=last);
-                self.covers[budget as usize] = Cover { run, until: now + COVERING_FOR[budget as usize] };
+                // Each further tick needs its share too, or it would wait for a bucket that no longer fills.
+                let more = if budget == Budget::Ample { (last.since(done) - 1).min(MOST_AT_ONCE) } else { 0 };
+                let until = now + COVERING_FOR[budget as usize] + TICK * more as u32;
+                let cover = &mut self.covers[budget as usize];
+                *cover = Cover { run, until: until.max(cover.until) };
             }
             next
         });

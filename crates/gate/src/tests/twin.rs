@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use quayside_cluster::protocol::address::GateId;
 use quayside_cluster::protocol::message::{GateHeartbeat, Partners};
-use quayside_wire::{PartnerState, Roles, Tier};
+use quayside_wire::{PartnerState, Roles, TICK, Tier};
 use quayside_world::Tick;
 
 use super::ceiling::{Pair, oldest_final};
@@ -12,7 +12,8 @@ use super::rig::{SCHEDULE, ms};
 use crate::Out;
 use crate::peers::{Own, Peers};
 use crate::players::Partnership;
-use crate::twin::Budget;
+use crate::spare::Spare;
+use crate::twin::{Budget, Steps, Twin};
 
 /// The first of the players has the full budget, and the last the lowest.
 const FULL: u32 = 1;
@@ -122,4 +123,24 @@ fn a_gate_leaves_room_for_a_silent_partner_until_the_player_has_reached_the_next
         partnership.alone_until(now, Budget::Ample, &table) > now
     });
     assert_eq!(is_alone, [false, true]);
+}
+
+/// The partner's backend undertakes to send them, and its frontend never runs.
+#[test]
+fn a_gate_that_hears_of_a_tick_too_late_does_not_leave_it_to_the_partner() {
+    let mut pair = Pair::new();
+    pair.gates[1].starved_until = pair.now() + ms(2_000);
+    pair.gates[0].announce_after = |tick| ms([410, 380, 350, 320][(tick.0 % 10).min(3) as usize]);
+    pair.run(ms(1_500));
+    super::frames::assert_consecutive(&Vec::from_iter(pair.finals(0, FULL)), 40);
+    assert!(oldest_final(&pair) <= ms(425), "{:?}", oldest_final(&pair));
+}
+
+#[test]
+fn a_partner_that_takes_on_several_ticks_at_once_is_left_room_for_each() {
+    let (heard, mut twin) = (SCHEDULE.start_of(SCHEDULE.tick + 3) + ms(320), Twin::default());
+    let ours = SCHEDULE.tick.through(SCHEDULE.tick + 3).map(|tick| Steps { tick, heard, offered: None });
+    let word = GateHeartbeat { sent: SCHEDULE.tick - 1, ..GateHeartbeat::default() };
+    twin.wake(heard + ms(25), SCHEDULE, &word, &ours.collect(), Spare::Enough);
+    assert!(twin.covers[Budget::Ample as usize].until >= heard + ms(25) + 4 * TICK);
 }

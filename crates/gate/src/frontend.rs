@@ -224,7 +224,7 @@ impl Frontend {
             Up::Leave { body } if body == own || player.is_spectator() => sessions.leave(own, connections),
             Up::Inputs { body, .. } | Up::Leave { body } => {
                 let (connection, seat) = (player.outlet.connection, player.seat);
-                if connections.entry(connection, seat).and_then(|entry| entry.former) != Some(body) {
+                if connections.entry(connection, seat).and_then(|entry| entry.former) < Some(body) {
                     let why = "a player may move only their own body";
                     connections.expel(context.now, connection, seat, Reason::Forbidden, why);
                 }

@@ -16,7 +16,7 @@ pub struct SeatEntry {
     pub attempt: u32,
     pub reservation: Reservation,
     pub state: SeatState,
-    /// The body that this seat had before. Stray messages about it are not forgeries.
+    /// The body that this seat had last. Stray messages about it, or an older one that the seat may have had, are not forgeries.
     pub former: Option<BodyId>,
     /// Seconds since it came to this state, or last said hello.
     pub age: u8,

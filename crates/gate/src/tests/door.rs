@@ -91,6 +91,25 @@ fn stray_copies_of_old_messages_neither_bring_a_player_back_nor_throw_them_out()
 }
 
 #[test]
+fn a_stray_message_about_the_body_before_last_throws_nobody_out_and_moves_nothing() {
+    let mut rig = small_venue();
+    rig.admit([1]);
+    for next in [2, 3] {
+        rig.say(1, Seat(0), Up::Leave { body: BodyId(next - 1) });
+        rig.run(ms(100));
+        rig.hello(1, Seat(0), next, next);
+        rig.run(ms(200));
+    }
+    rig.say(1, Seat(0), input(1, 9, rig.tick()));
+    rig.say(1, Seat(0), Up::Leave { body: BodyId(1) });
+    assert!(gets_frames(&mut rig, 1, Seat(0)) && rig.answered.is_empty() && rig.closes.is_empty());
+
+    rig.say(1, Seat(0), input(4, 1, rig.tick()));
+    rig.run(ms(100));
+    assert_eq!(rig.closes, [(ConnectionId(1), Reason::Forbidden)]);
+}
+
+#[test]
 fn a_player_who_connects_again_replaces_their_old_seat() {
     let mut rig = small_venue();
     rig.admit([1]);

@@ -41,6 +41,14 @@ pub fn choose(
         let in_turn = victims.into_iter().cycle().skip(turn).take(zones.min(fault.count as usize));
         return Some(in_turn.collect());
     }
+    // A sound group that has no leader just now is choosing one, and the fault would strike too few.
+    let is_sound = |team: &Vec<Address>| {
+        team.iter().all(|part| matches!(part, Address::Log(..)) && state(part).is_running && !is_out(*part))
+    };
+    let sound_groups = teams(config.layout).into_iter().filter(is_sound).count();
+    if fault.target == Target::LogLeader && victims.len() < sound_groups.min(fault.count as usize) {
+        return None;
+    }
     random.shuffle(&mut victims);
     victims.retain(|victim| victim.iter().any(|part| state(part).is_running));
     let nodes = |victim: &Victim| Vec::from_iter(victim.iter().filter_map(node_of));
@@ -107,6 +115,30 @@ mod tests {
 
     use super::*;
     use crate::scenario::Scenario;
+
+    #[test]
+    fn a_fault_on_several_leaders_waits_for_a_sound_group_to_choose_one_and_not_for_one_that_is_out() {
+        let (size, hosts) = (Size::for_machines(3, 3, 100, None), ["a", "b", "c"].map(String::from));
+        let mut config = Config::new("cluster.toml".into(), size.layout());
+        config.place(size, Ports::on_hosts(&hosts, 7400)).unwrap();
+        let text = "duration_s = 9\ncrowd = [{ count = 1, spawn = 'pit' }]\n\
+                    fault = [{ at_s = 1, do = 'kill', target = 'log-leader', count = 2 }]";
+        let fault = Scenario::parse("show.toml".as_ref(), text).unwrap().faults[0];
+        let leaders: [Address; 2] = ["shard0-0", "control-1"].map(|name| name.parse().unwrap());
+        let struck = |leading: &[Address], out: &[Address]| {
+            let state = |part| PartState {
+                is_running: true,
+                leads_since: leading.contains(&part).then_some(Time(1)),
+                ..PartState::default()
+            };
+            let parts = config.parts.keys().map(|&part| (part, state(part))).collect();
+            let dice = (&mut fastrand::Rng::with_seed(1), 0);
+            choose(&fault, &config, &parts, &[], |part| out.contains(&part), dice).map(|it| it.len())
+        };
+        assert_eq!(struck(&leaders, &[]), Some(2));
+        assert_eq!(struck(&leaders[..1], &[]), None);
+        assert_eq!(struck(&leaders[..1], &leaders[1..]), Some(1));
+    }
 
     #[test]
     fn the_machine_of_a_kind_of_part_is_struck_whole() {

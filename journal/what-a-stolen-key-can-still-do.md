@@ -44,11 +44,11 @@ None of those was built.
 - The log learns that ticks are stored about 0.5 s later, and 2 s more once after an archive has died. Files reach the store as soon as before.
 - A checkpoint is logged one round trip later, and each director and the leader hash it once.
 - When only one director or archive is left, its first proposal waits 5 s, and again after each election.
-- If the only other one answers but cannot confirm, as a director that hears no lane or an archive that cannot reach the store, nothing is logged. That takes two faults. History then stops after 32 s, and the show after a minute without a checkpoint.
+- If the only other one answers but cannot confirm, as a director that hears no lane or an archive that cannot reach the store, nothing is logged. That takes two faults. History then stops after 32 s, and the show after a minute without a checkpoint. Those two [now stay silent](bugs/bug-bk1-bk4-a-part-that-cannot-check.md).
 
 **Left.**
 
-- While both other directors, or both other archives, are dead or cut from the control group's leader, one key is still enough.
+- While both other directors, or both other archives, are dead, or cut from the control group's leader, from every sim node or from a shared store, one key is still enough.
 - Nothing tells an operator that two words differed. The honest ones go on without the third.
 - A director can call a true checkpoint synced too early. The log still keeps every tick that is not stored, and archives can compute the bodies again from the store.
 - A director can still announce false ticks to gates. To wait for a second announcement would put the slower of two directors in every tick's path.

@@ -586,4 +586,5 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [W4, W5, W6 and J16: the native libraries gave false statuses, and dropped cues in silence](bug-w4-w5-w6-j16-native-clients.md)
 - [Z4 to Z11 and Z13: the console says what is not so](bug-z-the-console-says-what-is-not-so.md)
 - [Z1 to Z3, Z12, Z14 and Z15: the page says what is not so, or hides its own controls](bug-z-the-page-says-what-is-not-so.md)
+- [BK1 and BK4: a part that could not check held up the one that was sound](bug-bk1-bk4-a-part-that-cannot-check.md)
 - [Leads that nobody has followed](leads.md)

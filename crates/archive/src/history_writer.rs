@@ -68,6 +68,9 @@ pub(super) struct HistoryWriter {
     /// Its copy is short of room, so it writes only when no other archive does, and then only once.
     stands_aside: bool,
     is_away: bool,
+    has_own_copy: bool,
+    /// When an upload last failed, if none has arrived since.
+    failed_at: Option<Time>,
     hole: Option<String>,
     fork: Option<String>,
     propose_at: Time,
@@ -116,6 +119,8 @@ impl HistoryWriter {
             refusal: None,
             stands_aside: false,
             is_away: false,
+            has_own_copy: false,
+            failed_at: None,
             hole: None,
             fork: None,
             propose_at: Time::default(),
@@ -138,14 +143,31 @@ impl HistoryWriter {
     }
 
     /// Tells how history ends at a tick, if this archive has stored up to there. Otherwise it may set about that.
-    pub fn confirm(&mut self, now: Time, AskToConfirm { proposer, subject }: AskToConfirm) -> Confirmation {
+    /// Without the store it cannot find out, so it says nothing, and the log counts it as absent.
+    pub fn confirm(
+        &mut self,
+        now: Time,
+        AskToConfirm { proposer, subject }: AskToConfirm,
+    ) -> Option<Confirmation> {
         if subject.tick > self.claim.tick {
             let since = if self.claim.tick > self.shipped.0 { self.claim.since } else { now };
             let before_it = self.layout.archives().take(self.id.index()).filter(|&it| it != proposer);
             let rank = if self.stands_aside { self.layout.archives.into() } else { before_it.count() as u32 };
             self.claim = Claim { tick: subject.tick, since, rank };
         }
-        Confirmation { subject, fingerprint: self.heads.get(&subject.tick).map(Fingerprint::of_head) }
+        let fingerprint = self.heads.get(&subject.tick).map(Fingerprint::of_head);
+        (fingerprint.is_some() || !self.lacks_the_shared_store(now))
+            .then_some(Confirmation { subject, fingerprint })
+    }
+
+    /// An old failure does not count, nor does an upload that is merely long, or a false claim could keep it silent.
+    /// Where each archive has a copy, history needs two of them whatever the log takes.
+    fn lacks_the_shared_store(&self, now: Time) -> bool {
+        let has_failed = self.failed_at.is_some_and(|at| now < at + AWAY_AFTER);
+        let hangs = self.refusal.is_none()
+            && matches!(&self.state, WriterState::Shipping { upload, since, .. }
+                if now >= *since + AWAY_AFTER + TICK * upload.tick_logs.len() as u32);
+        !self.has_own_copy && (has_failed || hangs)
     }
 
     pub fn tracked(&mut self, now: Time, shipping: Shipping, out: &mut Outbox<Job>) {
@@ -154,12 +176,16 @@ impl HistoryWriter {
         };
         match shipping {
             Shipping::UnderWay => *next = Some((now + TRACK_EVERY, Job::Track)),
-            Shipping::Failed => *next = Some((now + SHIP_AGAIN_AFTER, Job::Ship(upload.clone()))),
+            Shipping::Failed => {
+                *next = Some((now + SHIP_AGAIN_AFTER, Job::Ship(upload.clone())));
+                self.failed_at = Some(now);
+            }
             Shipping::Refused(why) => {
                 *next = Some((now + SHIP_AGAIN_AFTER, Job::Ship(upload.clone())));
                 self.note_refusal(Some(why), out);
             }
             Shipping::Arrived { head, segments, hole, fork } => {
+                self.failed_at = None;
                 self.unlogged.extend(segments);
                 let last = upload.last();
                 let is_overtaken = last <= self.shipped.0;
@@ -191,6 +217,7 @@ impl HistoryWriter {
     ) {
         self.next_wake = Time::NEVER;
         self.kept = cluster_state.latest().tick;
+        self.has_own_copy = copies.is_some();
         self.stands_aside = copies.is_some_and(Copies::stands_aside);
         self.reach(cluster_state.archived, cluster_state.head, (None, None), out);
         self.update_state(now, cluster_state.archived);

@@ -284,7 +284,9 @@ impl Part for Archive {
                 self.verifier.hear_inputs(now, from, inputs)
             }
             Message::Inputs(inputs) => self.history_writer.hear(now, from, inputs),
-            Message::AskToConfirm(ask) => out.send(from, self.history_writer.confirm(now, ask)),
+            Message::AskToConfirm(ask) => {
+                self.history_writer.confirm(now, ask).into_iter().for_each(|it| out.send(from, it))
+            }
             Message::Register(register) => self.history_writer.history_checkpoint.hear(register),
             Message::ControlUpdate(control_update) => {
                 self.verifier.hear_log(from, &control_update);

@@ -40,6 +40,8 @@ struct Machine {
     unsent: f64,
     pulls: usize,
     says_store_is_away: bool,
+    /// What becomes of its uploads, if it alone does not reach the store.
+    lost_store: Option<Shipping>,
     /// Its own copy of the history, if it keeps one.
     copy: Option<Catalogue>,
     says_it_lacks: u64,
@@ -335,6 +337,7 @@ impl Rig {
                 }))
             }
             Job::TrackTending => unreachable!("it is done at once"),
+            Job::Track if machine.lost_store.is_some() => Done::Shipping(machine.lost_store.clone().unwrap()),
             Job::Track if machine.unsent > 0.0 => Done::Shipping(Shipping::UnderWay),
             Job::Track if machine.full && machine.copy.is_some() => Done::Shipping(Shipping::Failed),
             Job::Track => {
@@ -580,6 +583,42 @@ fn the_last_archive_that_is_left_goes_on_filling_a_shared_store() {
         rig.run(60_000);
         rig.assert_history_is_whole_and_fresh();
     }
+}
+
+#[test]
+fn the_last_archive_that_reaches_a_shared_store_goes_on_filling_it() {
+    for away in [Shipping::Failed, Shipping::UnderWay] {
+        for (sound, dead) in (0..9).map(|n| (n / 3, n % 3)) {
+            let mut rig = Rig::new();
+            rig.run(10_000);
+            for at in (0..3).filter(|&at| at != sound) {
+                rig.machines[at].lost_store = Some(away.clone());
+                rig.machines[at].archive.take_if(|_| at == dead);
+            }
+            rig.run(60_000);
+            for _ in 0..60 {
+                rig.run(1_000);
+                let behind = rig.cluster_state.schedule.tick_at(rig.now).since(rig.cluster_state.archived);
+                assert!(behind <= 8 * SEGMENT_TICKS, "{behind} ticks behind: {away:?}, {sound}, {dead}");
+            }
+        }
+    }
+}
+
+/// The rig fails as soon as the log takes a tick to be stored that is not.
+#[test]
+fn one_archive_that_has_the_store_again_is_enough_to_hold_back_a_false_claim() {
+    let mut rig = Rig::new();
+    rig.machines[1].lost_store = Some(Shipping::Failed);
+    rig.run(20_000);
+    rig.machines[1].lost_store = None;
+    rig.run(10_000);
+    (rig.machines[0].archive, rig.machines[2].archive) = (None, None);
+    for _ in 0..600 {
+        rig.run(100);
+        rig.propose(0, Proposal::Archived(Tick(60_000), Head::at(Tick(60_000), Default::default())));
+    }
+    assert!(rig.cluster_state.archived < Tick(60_000));
 }
 
 /// The rig fails as soon as the log takes a tick to be stored that is not.

@@ -2,6 +2,7 @@
 //!
 //! The log is cut behind both, and lanes start from a checkpoint, so one stolen key or faulty machine could lose history.
 //! A part's word counts alone only while no other of its kind answers at all. One that doubts or disagrees is not silent.
+//! One that is cut off from the lanes or from the store is, since it has no means to check.
 //! See `journal/what-a-stolen-key-can-still-do.md`.
 
 use std::collections::BTreeMap;

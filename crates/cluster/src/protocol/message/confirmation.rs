@@ -25,6 +25,7 @@ pub struct AskToConfirm {
 }
 
 /// The answer. It is sent at once, with no fingerprint if the part does not know yet, since a silent one is taken for dead.
+/// Only a part that has no means to find out stays silent. It judges that by its own state, never by what is proposed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Confirmation {
     pub subject: Subject,

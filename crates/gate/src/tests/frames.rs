@@ -279,17 +279,24 @@ fn a_final_tick_goes_with_the_next_frame_and_costs_no_packet() {
 
 #[test]
 fn a_deposed_owner_is_not_shown_to_anyone() {
-    let mut rig = small_venue();
-    rig.admit([1]);
-    rig.cluster_state.version += 1;
-    rig.cluster_state.assignment.id = AssignmentId(2);
-    rig.cluster_state.assignment.by_lot.iter_mut().for_each(|assigned| assigned.owner = NodeId(9));
-    rig.run(ms(300));
-    rig.packets.clear();
-    rig.run(ms(500));
+    for is_now_the_deputy in [false, true] {
+        let mut rig = small_venue();
+        rig.admit([1]);
+        rig.cluster_state.version += 1;
+        rig.cluster_state.assignment.id = AssignmentId(2);
+        for assigned in &mut rig.cluster_state.assignment.by_lot {
+            let deposed = std::mem::replace(&mut assigned.owner, NodeId(9));
+            if is_now_the_deputy {
+                assigned.understudies.insert(0, deposed);
+            }
+        }
+        rig.run(ms(300));
+        rig.packets.clear();
+        rig.run(ms(500));
 
-    assert!(!final_ticks(&rig, 1).is_empty(), "the old owners still send");
-    assert!(rig.scenes(1).all(|(_, scene)| scene.is_final()));
+        assert!(!final_ticks(&rig, 1).is_empty(), "the old owners still send");
+        assert!(rig.scenes(1).all(|(_, scene)| scene.is_final()), "as the deputy: {is_now_the_deputy}");
+    }
 }
 
 #[test]

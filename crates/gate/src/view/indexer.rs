@@ -112,7 +112,7 @@ impl Indexer {
     }
 
     /// In the provisional lane only the owner and the deputy in the latest assignment are heard (P6). They may know a later
-    /// assignment than we do.
+    /// assignment than we do. A deputy that knows only an earlier one may be an owner that has slept through its deposing.
     fn hear_scene(&mut self, now: Time, node: NodeId, scene: Scene) {
         let Some(assignment) = self.cluster_state.as_ref().map(|it| &it.assignment) else { return };
         let Scene { lot, tick, lane, sum, delta, .. } = scene;
@@ -121,7 +121,10 @@ impl Indexer {
         }
         let owns = |it: Origin| {
             it.assignment > assignment.id
-                || assignment.of(lot).is_some_and(|assigned| assigned.is_shown_by(it.node))
+                || assignment.of(lot).is_some_and(|assigned| {
+                    assigned.owner == it.node
+                        || it.assignment == assignment.id && assigned.is_shown_by(it.node)
+                })
         };
         let (origin, stream) = (
             Origin { node, assignment: scene.assignment, tick },

@@ -1,7 +1,7 @@
 //! P6: a deposed owner is ignored, provisional output included.
 //!
 //! A deposed owner's provisional state may equal its successor's, so it has to be marked to be recognised. When a
-//! node sends a gate a provisional scene of a lot of which the gate knows it to be neither owner nor deputy, the scene is *dyed*
+//! node sends a gate a provisional scene of a lot that the gate knows is no longer that node's, the scene is *dyed*
 //! on its way: its bodies are raised far above the venue. No player may ever see one.
 
 use std::collections::BTreeMap;
@@ -51,9 +51,8 @@ impl Fencing {
             Message::Scene(scene) if scene.lane == Lane::Provisional => {
                 let (decoder, bodies) = scenes.entry(scene.lot).or_default();
                 let decoded = decoder.hear(&mut self.codec, scene.tick, scene.delta.clone());
-                let deposed = assignment
-                    .of(scene.lot)
-                    .is_some_and(|it| !matches!(from, Address::Sim(node) if it.is_shown_by(node)));
+                let deposed =
+                    assignment.of(scene.lot).is_some_and(|assigned| Address::Sim(assigned.owner) != from);
                 decoded.into_iter().take(1).for_each(|(_, this)| *bodies = this);
                 if deposed && scene.assignment < assignment.id {
                     let dyed =

@@ -15,18 +15,20 @@ use super::Prediction;
 const LEAST_WAIT: Duration = Duration::from_millis(4);
 /// A new one is often the result of a fault, when packets are scarce.
 const FIRST_WAIT: Duration = Duration::from_millis(15);
-const LONGEST_WAIT: Duration = Duration::from_millis(25);
-/// Each frame shortens it by this much.
-const STEP: Duration = Duration::from_micros(100);
-/// A frame that both have sent lengthens it by so many steps, so about one in as many is sent twice at most. An owner whose
-/// network is merely full must not have its deputy fill another.
-const STEPS_IF_DOUBLED: u32 = 10;
+/// No frame is worth showing after that.
+const LONGEST_WAIT: Duration = Duration::from_millis(100);
+/// A frame that both have sent lengthens it by a quarter, and ten frames shorten it by as much. So about one in ten is sent twice at
+/// most: an owner whose network is merely full must not have its deputy fill another.
+const IF_DOUBLED: f32 = 1.25;
+const EACH_FRAME: f32 = 0.978;
+/// The owner's word may come so many frames late.
+const REMEMBERED_FRAMES: usize = 16;
 
 pub struct HeldFrames {
     /// Each with when it is due, oldest first.
     held: VecDeque<(Time, Prediction)>,
-    /// The last frame that this node has shown, and the last that the other has.
-    shown: Option<Tick>,
+    /// The last frames that this node has shown, and the last that the other has.
+    shown: VecDeque<Tick>,
     shown_by_the_other: Option<Tick>,
     /// A deputy's.
     wait: Duration,
@@ -34,7 +36,12 @@ pub struct HeldFrames {
 
 impl Default for HeldFrames {
     fn default() -> HeldFrames {
-        HeldFrames { held: VecDeque::new(), shown: None, shown_by_the_other: None, wait: FIRST_WAIT }
+        HeldFrames {
+            held: VecDeque::new(),
+            shown: VecDeque::new(),
+            shown_by_the_other: None,
+            wait: FIRST_WAIT,
+        }
     }
 }
 
@@ -45,15 +52,15 @@ impl HeldFrames {
 
     /// `due` is when this node would send it if it were the owner.
     pub fn hold_for_the_owner(&mut self, due: Time, prediction: Prediction) {
-        self.wait = LEAST_WAIT.max(self.wait - STEP);
+        self.wait = LEAST_WAIT.max(self.wait.mul_f32(EACH_FRAME));
         self.hold_until(due + self.wait, prediction);
     }
 
     /// The lot's owner has shown a frame, if this node is its deputy, or the other way round.
     pub fn hear_shown(&mut self, frame: Tick) {
         self.shown_by_the_other = Some(frame);
-        if self.shown.take_if(|shown| *shown == frame).is_some() {
-            self.wait = LONGEST_WAIT.min(self.wait + STEP * STEPS_IF_DOUBLED);
+        if self.shown.contains(&frame) {
+            self.wait = LONGEST_WAIT.min(self.wait.mul_f32(IF_DOUBLED));
         }
     }
 
@@ -64,7 +71,10 @@ impl HeldFrames {
         let is_needed = |prediction: &Prediction| other < Some(prediction.frame);
         let (_, prediction) = self.held.pop_front_if(|(due, it)| *due <= by || !is_needed(it))?;
         let is_needed = is_needed(&prediction);
-        self.shown = is_needed.then_some(prediction.frame);
+        if is_needed {
+            self.shown.truncate(REMEMBERED_FRAMES - 1);
+            self.shown.push_front(prediction.frame);
+        }
         Some((prediction, is_needed))
     }
 
@@ -77,7 +87,6 @@ impl HeldFrames {
 mod tests {
     use quayside_cluster::Event;
     use quayside_cluster::protocol::ids::LotId;
-    use quayside_wire::TICK;
 
     use super::*;
 
@@ -88,16 +97,21 @@ mod tests {
 
     /// The frames that a deputy sends, if the owner's word comes so long after each of its passes.
     fn sent(word_after: impl Fn(u64) -> Option<Duration>) -> Vec<u64> {
-        let mut frames = HeldFrames::default();
-        let is_sent = |&nth: &u64| {
-            let (frame, ready) = (Tick(nth), Time(0) + TICK * nth as u32);
-            frames.hold_for_the_owner(ready, prediction(frame));
-            let word = word_after(nth).map(|after| ready + after);
-            let before = frames.release(word.unwrap_or(ready + LONGEST_WAIT), frame);
-            word.inspect(|_| frames.hear_shown(frame));
-            before.or_else(|| frames.release(ready, frame)).expect("it is due, or has been shown").1
-        };
-        (0..300).filter(is_sent).collect()
+        let (mut frames, mut sent) = (HeldFrames::default(), Vec::new());
+        let ready = |nth: u64| Duration::from_millis(33 * nth);
+        for now in (0..10_200).map(Duration::from_millis) {
+            for nth in 0..300 {
+                if ready(nth) == now {
+                    frames.hold_for_the_owner(Time(0) + now, prediction(Tick(nth)));
+                } else if word_after(nth).is_some_and(|after| ready(nth) + after == now) {
+                    frames.hear_shown(Tick(nth));
+                }
+            }
+            while let Some((prediction, is_needed)) = frames.release(Time(0) + now, Tick(300)) {
+                sent.extend(is_needed.then_some(prediction.frame.0));
+            }
+        }
+        sent
     }
 
     #[test]
@@ -106,8 +120,10 @@ mod tests {
     }
 
     #[test]
-    fn an_owner_that_is_always_a_little_late_has_few_of_its_frames_sent_twice() {
-        let sent = sent(|_| Some(3 * LEAST_WAIT));
-        assert!(sent.iter().filter(|&&nth| nth >= 100).count() <= 21, "{sent:?}");
+    fn an_owner_that_is_always_late_has_few_of_its_frames_sent_twice() {
+        for late_ms in [12, 80] {
+            let sent = sent(|_| Some(Duration::from_millis(late_ms)));
+            assert!(sent.iter().filter(|&&nth| nth >= 100).count() <= 22, "{late_ms} ms: {sent:?}");
+        }
     }
 }

@@ -99,6 +99,7 @@ fn retries_after_a_machine_has_stalled_are_few_and_die_out_within_a_second() {
         let retries = |report: &Report| RETRIES.map(|kind| messages(report, kind)).iter().sum::<u64>();
         let writes = |report: &Report| report.all_sent().writes;
         assert!(before.busiest[1].0 > SECOND / 2, "the sim nodes' machines have time to spare");
+        assert!(20 * messages(&before, "WantHalo") < messages(&before, "Halo"), "queued halos are asked for");
         assert!(!sims.contains(&machine) || retries(&during) > retries(&before), "the stall was not felt");
         assert!(writes(&during) <= writes(&before) * 13 / 10, "machine {machine}");
         assert!(retries(&after) <= retries(&before) + writes(&before) / 200, "machine {machine}");

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use quayside_cluster::timeouts::FATAL_SILENCE;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
@@ -15,8 +16,8 @@ use super::Prediction;
 const LEAST_WAIT: Duration = Duration::from_millis(4);
 /// A new one is often the result of a fault, when packets are scarce.
 const FIRST_WAIT: Duration = Duration::from_millis(15);
-/// No frame is worth showing after that.
-const LONGEST_WAIT: Duration = Duration::from_millis(100);
+/// An owner that is silent for longer is replaced.
+const LONGEST_WAIT: Duration = FATAL_SILENCE;
 /// A frame that both have sent lengthens it by a quarter, and ten frames shorten it by as much. So about one in ten is sent twice at
 /// most: an owner whose network is merely full must not have its deputy fill another.
 const IF_DOUBLED: f32 = 1.25;

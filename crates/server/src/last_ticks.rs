@@ -1,10 +1,10 @@
 //! What a stop waits for, between the parts that confirm things and the parts that store them: that the store has all that
 //! was confirmed. History is stored in whole segments, so the log must run on to the end of one. See `journal/a-clean-stop.md`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quayside_cluster::protocol::address::Group;
 use quayside_cluster::{Address, Layout};
@@ -13,7 +13,7 @@ use quayside_host::process::at_once;
 use quayside_world::{TICKS_PER_SECOND, Tick};
 
 use crate::ask::Monitors;
-use crate::whereabouts::Whereabouts;
+use crate::whereabouts::{Answers, Whereabouts};
 
 /// How long a part that is asked to leave may take to hand its work over.
 pub const DRAIN_WITHIN: Duration = Duration::from_secs(5);
@@ -23,10 +23,33 @@ const LEAD_TICKS: u64 = TICKS_PER_SECOND;
 /// Time enough for a standby archive to take over, which is up to 8 s, and for the log to hear of its upload.
 const STORED_WITHIN: Duration = Duration::from_secs(15);
 const ACCEPTS_WITHIN: Duration = Duration::from_millis(300);
+/// Ten of the statuses that a group's replicas send each other. It is less than a look waits for a machine that has vanished.
+const JUST_HEARD: Duration = Duration::from_millis(500);
 
 /// Whether it takes players' inputs or operators' calls.
 pub fn confirms(part: Address) -> bool {
     matches!(part, Address::Gate(_) | Address::Director(_))
+}
+
+/// When a replica last heard each of the others in its group.
+#[derive(Default)]
+pub(crate) struct Hearing(BTreeMap<Address, Instant>);
+
+impl Hearing {
+    pub fn hear(&mut self, now: Instant, from: Address) {
+        self.0.insert(from, now);
+    }
+
+    pub fn names(&self, now: Instant) -> Vec<String> {
+        self.0.iter().filter(|(_, then)| now - **then < JUST_HEARD).map(|(it, _)| it.to_string()).collect()
+    }
+}
+
+/// Whether its group hears a replica. None if it is no replica, or none of its group says.
+fn is_heard(part: Address, answers: &Answers) -> Option<bool> {
+    let Address::Log(group, _) = part else { return None };
+    let fellows = answers.iter().filter(|(it, _)| matches!(it, Address::Log(theirs, _) if *theirs == group));
+    fellows.filter_map(|(_, told)| Some(told.hears.as_ref()?.contains(&part.to_string()))).max()
 }
 
 /// The cluster at one moment.
@@ -69,28 +92,35 @@ impl Lookout {
     }
 
     pub fn look(&mut self) -> Look {
-        let ask = |part| {
-            let answer = self.monitors.ask(part, "", "GET /moves");
-            let told = answer.and_then(|it| Ok(serde_json::from_slice::<Whereabouts>(&it)?));
-            (part, told.map_err(|_| self.knock(part)))
+        let ask = |part| -> Option<Whereabouts> {
+            serde_json::from_slice(&self.monitors.ask(part, "", "GET /moves").ok()?).ok()
         };
-        let (mut absent, mut refusing) = (BTreeSet::new(), BTreeSet::new());
-        let (mut is_closed, mut present, mut stored) = (false, None, None);
-        for (part, answer) in at_once(self.asked.iter().copied(), ask) {
+        let ask_or_knock = |part| (part, ask(part).ok_or_else(|| self.knock(part)));
+        let (mut answers, mut silent, mut refusing) = (Answers::new(), BTreeMap::new(), BTreeSet::new());
+        for (part, answer) in at_once(self.asked.iter().copied(), ask_or_knock) {
             match answer {
-                Ok(told) => {
-                    self.going.remove(&part);
-                    self.going.extend(told.is_going.then_some(part));
-                    is_closed |= told.closes_the_log;
-                    if part.has_disk() {
-                        (present, stored) = (present.max(told.present_tick), stored.max(told.archived_tick))
-                    }
+                Ok(told) => _ = answers.insert(part, told),
+                Err(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                    _ = refusing.insert(part)
                 }
-                Err(Ok(())) => {}
-                Err(Err(error)) => {
-                    absent.insert(part);
-                    refusing.extend((error.kind() == io::ErrorKind::ConnectionRefused).then_some(part));
-                }
+                Err(knock) => _ = silent.insert(part, knock.is_ok()),
+            }
+        }
+        // What counts is whom the others have heard while this waited.
+        if silent.keys().any(|it| matches!(it, Address::Log(..))) {
+            let again = at_once(answers.keys().copied(), |part| Some((part, ask(part)?)));
+            answers.extend(again.into_iter().flatten());
+        }
+        // A knock fails across one bad link, and succeeds at a frozen part. So the group's word comes first.
+        silent.retain(|&part, &mut accepts| !is_heard(part, &answers).unwrap_or(accepts));
+        let absent = BTreeSet::from_iter(silent.into_keys().chain(refusing.iter().copied()));
+        let (mut is_closed, mut present, mut stored) = (false, None, None);
+        for (part, told) in answers {
+            self.going.remove(&part);
+            self.going.extend(told.is_going.then_some(part));
+            is_closed |= told.closes_the_log;
+            if part.has_disk() {
+                (present, stored) = (present.max(told.present_tick), stored.max(told.archived_tick))
             }
         }
         self.going.retain(|part| !refusing.contains(part));
@@ -175,6 +205,22 @@ mod tests {
             Some((tick, last_ticks.follow(Duration::from_secs(tick) / 30, look)?))
         };
         (0..3000).find_map(follow).expect("the stop never ends")
+    }
+
+    #[test]
+    fn a_replica_that_does_not_answer_is_judged_by_whether_any_of_its_group_has_just_heard_it() {
+        let [a, b, c] = ["control-0", "control-1", "control-2"].map(|it| it.parse::<Address>().unwrap());
+        let now = Instant::now();
+        let told = |heard: Address, ago: Duration| {
+            let mut hearing = Hearing::default();
+            hearing.hear(now, heard);
+            Whereabouts { hears: Some(hearing.names(now + ago)), ..Whereabouts::default() }
+        };
+        let beside = |ago| Answers::from([(a, told(c, Duration::ZERO)), (c, told(b, ago))]);
+        assert_eq!(is_heard(b, &beside(Duration::ZERO)), Some(true), "one bad link");
+        assert_eq!(is_heard(b, &beside(2 * ACCEPTS_WITHIN)), Some(false), "frozen, or vanished");
+        let others = [(a, Whereabouts::default()), ("shard0-0".parse().unwrap(), told(c, Duration::ZERO))];
+        assert_eq!(is_heard(b, &Answers::from(others)), None);
     }
 
     #[test]

@@ -75,9 +75,11 @@ impl Route for Routes {
                 let (is_ready, is_going) = (status.ready, status.going);
                 let (present_tick, archived_tick) =
                     (self.monitor.vitals().present_tick(), status.archived_tick);
+                let hears = Some(self.monitor.hearing().names(std::time::Instant::now()));
                 Reply::json(&Whereabouts {
                     is_ready,
                     is_going,
+                    hears,
                     present_tick,
                     archived_tick,
                     report,

@@ -35,6 +35,9 @@ pub struct Whereabouts {
     /// A replica's: the log cannot go on without it, and has been told to take nothing new.
     #[serde(default)]
     pub closes_the_log: bool,
+    /// A replica's: the others of its group that it has just heard.
+    #[serde(default)]
+    pub hears: Option<Vec<String>>,
     /// An archive's: by the schedule, however far the log is behind that.
     #[serde(default)]
     pub present_tick: Option<Tick>,

@@ -44,6 +44,7 @@ use self::vitals::Vitals;
 #[cfg(test)]
 pub(crate) use self::vitals::tests::control_update;
 use crate::api::{FeedRelay, Relay};
+use crate::last_ticks::Hearing;
 use crate::whereabouts::Whereabouts;
 
 /// An operator's claim on a part ends by itself, in case they never come back.
@@ -94,6 +95,7 @@ pub(crate) struct Monitor {
     vitals: Arc<Mutex<Vitals>>,
     whereabouts: Arc<Mutex<Whereabouts>>,
     silences: Arc<Mutex<Silences>>,
+    hearing: Arc<Mutex<Hearing>>,
     pub metrics: Metrics,
 }
 
@@ -150,6 +152,7 @@ impl Monitor {
             vitals: Arc::default(),
             whereabouts: Arc::default(),
             silences: Arc::default(),
+            hearing: Arc::default(),
             metrics: Metrics::default(),
         }
     }
@@ -180,6 +183,9 @@ impl Monitor {
         }
         if matches!(message, Message::AskTime(_)) {
             self.silences().hear(Instant::now(), from);
+        }
+        if matches!(message, Message::PeerEnvelope(_)) {
+            self.hearing().hear(Instant::now(), from);
         }
         self.metrics.messages_received.inc();
         match (message, &self.relay) {
@@ -300,6 +306,10 @@ impl Monitor {
 
     pub fn whereabouts(&self) -> MutexGuard<'_, Whereabouts> {
         self.whereabouts.lock().expect("no holder panics")
+    }
+
+    pub(crate) fn hearing(&self) -> MutexGuard<'_, Hearing> {
+        self.hearing.lock().expect("no holder panics")
     }
 
     pub fn silences(&self) -> MutexGuard<'_, Silences> {

@@ -10,7 +10,7 @@ With one archive dead and a second without the shared store, or two without it, 
 **Fix.** Such a part now says nothing, and so counts as absent. It judges by its own state, never by what is proposed, and it still gives any fingerprint that it has. The log's rule is unchanged, and so is every message of a healthy cluster.
 
 - A director has no means while it has heard no sim node for 3 s.
-- An archive has none while an upload to a shared store has failed in the last 10 s with none arriving since, or has hung for 10 s longer than its ticks lasted. A store that refuses an upload for what its history holds is a disagreement, so the archive goes on answering.
+- An archive has none while an upload to a shared store has failed or been refused in the last 10 s with none arriving since, or has hung for 10 s longer than its ticks lasted. The first try left refusals out, and BK1 still showed: a lost mount leaves an empty folder, which is refused as a history with a hole.
 
 | Not chosen | Why |
 |---|---|
@@ -18,7 +18,7 @@ With one archive dead and a second without the shared store, or two without it, 
 | A director that is far behind stays silent | A thief who leads can hold every director back with a bad plan. Sim nodes send heartbeats whatever the plan |
 | An archive stays silent from a failure until an upload arrives | One that has stood by since an old failure would be silent for as long as a false claim kept it waiting for ticks |
 
-**Tests.** `a_director_that_cannot_confirm_a_checkpoint_holds_it_back_only_while_it_hears_a_sim_node` and `the_last_archive_that_reaches_a_shared_store_goes_on_filling_it`. `one_archive_that_has_the_store_again_is_enough_to_hold_back_a_false_claim` guards the other side. The two cases have not been played again on real processes.
+**Tests.** `a_director_that_cannot_confirm_a_checkpoint_holds_it_back_only_while_it_hears_a_sim_node` and `the_last_archive_that_reaches_a_shared_store_goes_on_filling_it`. `one_archive_that_has_the_store_again_is_enough_to_hold_back_a_false_claim` guards the other side. BK4 has been played again on real processes, and passes.
 
 **Cost.** While a shared store is away for all, one archive's key is enough to make the log drop unstored history. The log cannot tell that from two archives that have lost the store. Likewise one director's key is enough while no sim node runs.
 

@@ -69,7 +69,7 @@ pub(super) struct HistoryWriter {
     stands_aside: bool,
     is_away: bool,
     has_own_copy: bool,
-    /// When an upload last failed, if none has arrived since.
+    /// When an upload last failed or was refused, if none has arrived since.
     failed_at: Option<Time>,
     hole: Option<String>,
     fork: Option<String>,
@@ -164,8 +164,7 @@ impl HistoryWriter {
     /// Where each archive has a copy, history needs two of them whatever the log takes.
     fn lacks_the_shared_store(&self, now: Time) -> bool {
         let has_failed = self.failed_at.is_some_and(|at| now < at + AWAY_AFTER);
-        let hangs = self.refusal.is_none()
-            && matches!(&self.state, WriterState::Shipping { upload, since, .. }
+        let hangs = matches!(&self.state, WriterState::Shipping { upload, since, .. }
                 if now >= *since + AWAY_AFTER + TICK * upload.tick_logs.len() as u32);
         !self.has_own_copy && (has_failed || hangs)
     }
@@ -182,6 +181,7 @@ impl HistoryWriter {
             }
             Shipping::Refused(why) => {
                 *next = Some((now + SHIP_AGAIN_AFTER, Job::Ship(upload.clone())));
+                self.failed_at = Some(now);
                 self.note_refusal(Some(why), out);
             }
             Shipping::Arrived { head, segments, hole, fork } => {

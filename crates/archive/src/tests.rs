@@ -587,7 +587,7 @@ fn the_last_archive_that_is_left_goes_on_filling_a_shared_store() {
 
 #[test]
 fn the_last_archive_that_reaches_a_shared_store_goes_on_filling_it() {
-    for away in [Shipping::Failed, Shipping::UnderWay] {
+    for away in [Shipping::Failed, Shipping::Refused("it is empty".into()), Shipping::UnderWay] {
         for (sound, dead) in (0..9).map(|n| (n / 3, n % 3)) {
             let mut rig = Rig::new();
             rig.run(10_000);

@@ -174,10 +174,14 @@ impl Consensus {
     }
 
     /// A host takes time from a machine in spells of a few tenths of a second. A shard's successor has every input already, so
-    /// to hand over costs less than one more tick of a spell.
+    /// to hand over costs less than one more tick of a spell. Not so if its own load is what slows it: that goes with the
+    /// lead, and each step of the hand-over would wait for one of its long turns, with nothing sealed meanwhile.
     fn follower_out_of_the_spell(&self, now: Time) -> Option<ReplicaId> {
         let lag = self.lag.present_lag();
-        let is_in_a_spell = self.group != Group::Control && lag > SLOW_LAG && self.election.is_settled(now);
+        let is_in_a_spell = self.group != Group::Control
+            && !self.election.is_overloaded
+            && lag > SLOW_LAG
+            && self.election.is_settled(now);
         self.best_follower(now, |other| {
             is_in_a_spell
                 && self.hears_all(other)

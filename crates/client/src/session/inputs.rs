@@ -21,6 +21,9 @@ const LOOP_DELAY: Duration = Duration::from_millis(3);
 /// Each of a player's two gates is sent an input twice within this long, so that it shows in time though one gate stalls and a packet
 /// to the other is lost. It is over a tick, so a player who acts in every tick needs no packet for that. See `journal/a-twin-for-every-input.md`.
 const TWICE_WITHIN: Duration = Duration::from_millis(40);
+/// For this long after the log was behind, the partner is sent an input only at its last chance. A shard that has no time for
+/// two copies of everything would otherwise fall behind again as soon as it had caught up.
+const FEW_COPIES_FOR: Duration = Duration::from_secs(10);
 /// An answer that takes this much longer than the round trip has probably been lost, or its input has.
 const OVERDUE_AFTER: Duration = Duration::from_millis(60);
 /// After a stall, the round trip is believed to be as long as the stall was.
@@ -73,6 +76,8 @@ struct Unanswered {
     again: Duration,
     /// The last moment at which it could leave and still be in time.
     last_chance: Duration,
+    /// When the partner is first to be sent it.
+    copy_from: Duration,
     /// How often the player's own gate has been sent it, and how often the partner.
     sendings: u8,
     copies: u8,
@@ -239,8 +244,12 @@ impl Inputs {
         (self.last, self.last_acted, self.wanted) = (Stamped { number, tick, intent }, now, Wanted::Sent);
         let spare = schedule.window_closes(tick).since(leaves + path.longest_way_up + LOOP_DELAY);
         let (input, last_chance) = (self.last, now + spare);
+        let spares_the_log = !self.backlogged_until.is_zero()
+            && (self.hedged_until.max(self.backlogged_until)..self.backlogged_until + FEW_COPIES_FOR)
+                .contains(&now);
         self.unanswered.push_back(Unanswered {
             input,
+            copy_from: if spares_the_log { last_chance } else { now },
             acted: now,
             again: Duration::ZERO,
             last_chance,
@@ -381,7 +390,7 @@ impl Inputs {
     pub fn copies_due(&self) -> Duration {
         let owed = self.unanswered.iter().rev().take_while(|it| it.copies < 2);
         let due = |it: &Unanswered| match it.copies {
-            0 => it.acted,
+            0 => it.copy_from,
             _ => it.second_due().max(self.copied + REPEAT_GAP),
         };
         owed.map(due).min().unwrap_or(NEVER).max(self.backlogged_until)
@@ -393,7 +402,8 @@ impl Inputs {
         }
         self.copied = now;
         let mut copies = Vec::new();
-        for it in self.unanswered.iter_mut().rev().take_while(|it| it.copies < 2) {
+        let owed = self.unanswered.iter_mut().rev().take_while(|it| it.copies < 2);
+        for it in owed.filter(|it| now >= it.copy_from) {
             it.copies += 1;
             // Beyond that only its answer is at stake, and the player's own gate is asked for that.
             copies.extend(

@@ -149,6 +149,10 @@ impl Intake {
         delays
     }
 
+    pub fn is_delaying_a_seal(&self) -> bool {
+        self.seal_delayed.is_some()
+    }
+
     /// The gates that send more than they are served.
     pub fn backlogged(&self, now: Time) -> impl Iterator<Item = Address> {
         self.gates.iter().filter(move |(_, queues)| queues.is_backlogged(now)).map(|(&gate, _)| gate)

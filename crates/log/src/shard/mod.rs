@@ -87,6 +87,8 @@ pub struct Shard {
     uncommitted: Option<Uncommitted>,
     intake: Intake,
     standby: Standby,
+    /// What a new leader has taken over for ticks whose windows are still open. Its overdue seals do not wait for these.
+    after_overdue_seals: Vec<(Address, Vec<Submitted>)>,
     inputs_in_a_wake: usize,
     pace: Pace,
     /// As of this wake. A leader may not while it hands over.
@@ -117,6 +119,7 @@ impl Shard {
             uncommitted: None,
             intake: Intake::default(),
             standby: Standby::default(),
+            after_overdue_seals: Vec::new(),
             inputs_in_a_wake: INPUTS_DECIDED_IN_A_WAKE,
             pace: Pace::default(),
             may_propose: false,
@@ -146,11 +149,15 @@ impl Shard {
         }
     }
 
-    /// A new leader decides what it was sent as a follower before its first seal. One that is elected, and not yet in office,
+    /// A new leader decides what it was sent as a follower, and first that of its overdue ticks. One that is elected, and not yet in office,
     /// keeps all that it has.
     fn take_over_or_stand_by(&mut self, now: Time, log: &Consensus) {
         if self.uncommitted.is_some() {
-            for (gate, inputs) in self.standby.take(&self.state) {
+            let schedule = self.schedule();
+            let is_open =
+                |it: &mut Submitted| schedule.is_some_and(|schedule| now < schedule.window_closes(it.tick));
+            for (gate, mut inputs) in self.standby.take(&self.state) {
+                self.after_overdue_seals.push((gate, inputs.extract_if(.., is_open).collect()));
                 self.submit(now, gate, Submit { inputs });
             }
         } else if log.term_led().is_none() {
@@ -567,7 +574,7 @@ impl Machine for Shard {
             self.propose(now, log);
         }
         self.serve_intake(now);
-        if self.uncommitted.is_some() && self.intake.is_empty() {
+        if self.uncommitted.is_some() && self.intake.is_empty() && self.after_overdue_seals.is_empty() {
             self.pace.note_caught_up();
         }
         self.intake.tidy(now, self.uncommitted.is_some());
@@ -580,6 +587,11 @@ impl Machine for Shard {
         let mut due = self.propose(now, log);
         if self.lead(now) {
             due = self.propose(now, log);
+        }
+        if !self.intake.is_delaying_a_seal() || self.uncommitted.is_none() {
+            for (gate, inputs) in std::mem::take(&mut self.after_overdue_seals) {
+                self.submit(now, gate, Submit { inputs });
+            }
         }
         due = due.min(self.send_repeats(now, out));
         if self.has_inputs_to_decide(now) || self.pace.is_being_timed() {

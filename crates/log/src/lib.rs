@@ -104,7 +104,7 @@ impl Settings {
 /// this long, the venue waits rather than have them grow further. It takes no archive to log one.
 pub const MOST_UNKEPT_TICKS: u64 = 60 * TICKS_PER_SECOND;
 
-/// About two milliseconds' work. An entry is for twice as many, so a shard that is sized as advised makes no more than its
+/// About two milliseconds' work. It is also the most in an entry. A shard that is sized as advised makes no more than its
 /// four in a tick, though every input comes through two gates.
 pub const INPUTS_DECIDED_IN_A_WAKE: usize = 4096;
 

@@ -412,8 +412,8 @@ impl Shard {
         let may_batch = |uncommitted: &Uncommitted| {
             uncommitted.has_draft() && uncommitted.entries_in_flight() < MOST_IN_FLIGHT
         };
-        // An entry is applied in one turn, so it must not grow beyond a turn's work. To apply is half as much as to decide.
-        let is_full = uncommitted.owed_for_draft() >= 2 * self.inputs_in_a_wake;
+        // An entry is applied in one turn, so it must not grow beyond a turn's work.
+        let is_full = uncommitted.work_in_draft() >= self.inputs_in_a_wake;
         if due > uncommitted.sealed
             || is_full
             || (!is_delayed && may_batch(uncommitted) && batch_at(self.last_batch) <= now)

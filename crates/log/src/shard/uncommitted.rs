@@ -33,6 +33,8 @@ struct Replies {
     runs: Vec<Run>,
     inquiries: Vec<(Address, Inquiry)>,
     lapses: Vec<BodyId>,
+    /// How many of the answers are to copies of inputs that had been decided.
+    copies: usize,
     /// For previews, once it has been proposed.
     accepted: Vec<(Tick, Packed<Input>)>,
 }
@@ -104,7 +106,10 @@ impl Uncommitted {
         match self.decision(input.body, input.number) {
             // Whose number this is will not be known until the fence is committed. Its gate sends it again.
             _ if self.fencing.get(&input.body).is_some_and(|&newest| epoch < newest) => None,
-            Some((first, answer)) => (first != gate).then_some(answer),
+            Some((first, answer)) => {
+                self.replies.copies += usize::from(first != gate);
+                (first != gate).then_some(answer)
+            }
             None if objection == Some(Refusal::Late) && self.may_come_in_time(tick) => {
                 self.held.hold(gate, submitted);
                 None
@@ -282,8 +287,9 @@ impl Uncommitted {
         self.owed
     }
 
-    pub fn owed_for_draft(&self) -> usize {
-        self.replies.owed()
+    /// As how many inputs the next entry is work to apply. A copy's answer counts for a quarter.
+    pub fn work_in_draft(&self) -> usize {
+        self.replies.owed() - self.replies.copies * 3 / 4
     }
 
     pub fn owed_for_oldest(&self) -> usize {

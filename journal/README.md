@@ -27,6 +27,8 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [The headliner on one computer](the-headliner-on-one-computer.md): which threads run out first, and two void runs.
 - [Who goes first when cores are short](who-goes-first.md): priorities on one computer.
 - [Threads that stand in](threads-that-stand-in.md): hosts stop one core at a time, so another core takes the turn.
+- [Newcomers and late ticks](newcomers-and-late-ticks.md): why a full house's late ticks fell in its first seconds, and the price of fresh memory.
+- [Why a connection stood still](why-a-connection-stood-still.md): a receive window that fitted a round trip of 1 ms.
 - [Splitting the server](splitting-the-server.md): four crates in place of one whose modules imported in a circle, and consensus apart from the log.
 
 ## Physics and the crowd
@@ -55,6 +57,8 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [What a sim node costs](what-a-sim-node-costs.md): halos as differences, fewer wakes, larger lots, and when to ask twice.
 - [Lots by time](lots-by-time.md): sizing lots by what they take, what fits a node, and moving lanes off slow machines.
 - [Rollback](rollback.md): one pass a frame, why it skips nothing, and its rim.
+- [A deputy for each owner](a-deputy-for-each-owner.md): twins for the provisional pass and for final scenes, and two scenes in one packet.
+- [Lanes that fell behind](lanes-that-fell-behind.md): three loops that kept ticks late on idle machines.
 - [A pass before the seal](a-pass-before-the-seal.md): previews on shared machines, cheaper resends, and copies to a dead partner.
 - [Busy, hung or dead](busy-hung-or-dead.md): one slow tick that froze the venue, and a wait that never ended.
 - [A wrong result](a-wrong-result.md): why a checkpoint waits for a second lane, and a tick does not.
@@ -73,6 +77,8 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Old disks](old-disks.md): a replica that may have forgotten its promises.
 - [Trusting a restarted replica](trusting-a-restarted-replica.md): five faults in those first rules, and the model that checks the new ones.
 - [Who keeps a mark](who-keeps-a-mark.md): confirming calls while every shard is away.
+- [A mark and its second disk](a-mark-and-its-second-disk.md): a shard's reply waits for a second keeper only while that keeps up with the first.
+- [A twin for a shard's leader](a-twin-for-the-leader.md): batches go to every replica, so that a leader can hand over early in a bad spell.
 - [Four of five go on](four-of-five-go-on.md): giving a machine up after a power cut, why that takes a new era, and what five replicas cost.
 - [One rule for a bad replica](one-rule-for-a-bad-replica.md): dead, stuck or slow, it is moved only when the move can be finished.
 - [Repair with nobody there](repair-with-nobody-there.md): spares, moves, and why two of three still wait after a power cut.
@@ -155,6 +161,11 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 
 - [Changing gate](changing-gate.md): a queue of handshakes that never got shorter, and the standby.
 - [Partners](partners.md): a second gate for each player; a last-chance copy against sending twice, and four partners against one.
+- [A twin for a gate](a-twin-for-a-gate.md): a partner that covers within milliseconds, against one that always sends.
+- [A twin for every input](a-twin-for-every-input.md): each goes to both gates at once; three other designs; far players' refused inputs.
+- [One budget for a gate](one-budget-for-a-gate.md): one measure of a thread's spare time.
+- [Waking for answers](waking-for-answers.md): what an answer's two waits at its gate cost.
+- [A partner's acknowledgements](a-partners-acknowledgements.md): a gate's profile, and what is not worth building in the transport.
 - [Every final tick](every-final-tick.md): a player asks for the ticks that they lack; newcomers; and why the standby stays.
 - [An attack on partners](an-attack-on-partners.md): the stalls, cuts, moves and restarts that still cost final ticks.
 - [An attack on missed ticks and budgets](an-attack-on-missed-ticks.md): a window that had grown, a lost answer that cost a gate, and what asking for old ticks cost.
@@ -243,6 +254,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Bots that read on a thread of their own](bots-read-on-their-own-thread.md): built, and taken out.
 - [Cheaper bots](bots-at-a-third.md): our own QUIC and batches, with a control that keeps them honest.
 - [Bots that stand in for each other](bots-that-stand-in.md): what can be done when a host stops one core.
+- [The copy that came first](the-copy-that-came-first.md): how bots on a gate's machine hid what partners do.
 - [Bots that wake less](bots-that-wake-less.md): two threads play all groups, and others help only a late one. Why bots fall behind on a starved machine.
 - [Trunks that redial](trunks-that-redial.md): what held a relay up for five seconds, and what did not.
 - [The bill, and slow hardware](the-bill-and-slow-hardware.md): a show's cost in its report, and conditions that excuse nothing.

@@ -23,3 +23,17 @@ Alone on 32 cores. 3,563 passed and 2 failed, in 1,295 s. Both failures came fro
 |---|---|---|
 | `only_the_operator_can_put_anything_large_before_the_log` | Its large venue had 12,000 zones, which is now refused | It has 1,000 with long names, and the same limits |
 | `one_who_is_built_on_from_wall_to_wall_and_up_to_the_ceiling_is_moved_upstairs` | It asserted that one who stays inside a block with headroom is never moved, which was the bug | It asserts that they are put on top of it, and that one who is on top is not moved |
+
+## a6b42f37
+
+The first run with the twins, beside builds and other tests. 3,628 passed and 7 failed, in 1,944 s.
+
+| Job | Cause | What was done |
+|---|---|---|
+| `a_newcomers_first_inputs_show_as_soon_as_anyones` | [An old bug](bugs/bug-a-stray-leave-threw-a-player-out.md), which a new deal brought out | Fixed |
+| `a_fleet_with_small_lots_strikes_each_fault_once_and_its_records_join` | A fault on two leaders struck one. We infer that the other group was changing its leader, on a starved computer | Such a fault waits for a sound group's leader |
+| `an_overload_of_eight_times_what_it_can_do_makes_no_tick_late` | The new, quick hand-over also took the lead from a leader that only its own load slowed | Fixed |
+| `two_seconds_after_everything_is_back_answers_are_quick_again` | With every input sent through two gates, a shard fell behind again each time that it had caught up | Clients copy few inputs for a while after that |
+| `retries_after_a_machine_has_stalled_are_few_and_die_out_within_a_second` | [Late halos and frames were sent twice](lanes-that-fell-behind.md) | Fixed |
+| `a_gate_that_stops_costs_far_players_on_a_lower_budget_no_more_inputs_than_the_guard_allows` | An expected failure that the twin for inputs has mended, in all 32 shows | It is a test |
+| `no_cue_is_late_and_the_band_stays_in_view_when_a_gate_or_the_logs_leader_fails` | **Not known.** One cue was late after a gate's death. The next build dealt the show anew, and 80 more shows had none | Open |

@@ -18,13 +18,13 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 | Old moves count after a restore; a vote of an earlier release splits; an old client's newcomer | | **None** |
 | The console's Stop | | The `test.fails` in `web/test/console-truth.test.ts` |
 | An archive that is far behind; a large terrain's arrival; cues behind a backlog; a damaged ledger in a switch; a shorter `[history]` on a full store; contradicting entries; readers' limits | | **None** |
-| A fault or a zone's return at a full house | | **None.** They take many machines: `peak.toml`, `peak-losses.toml`, `peak-zone.toml` |
+| A fault or a zone's return at a full house; sim machines whose networks fill | | **None.** They take many machines: `peak.toml`, `peak-losses.toml`, `peak-zone.toml` |
 | Two restores use the same tick numbers | `store` | `a_later_restore_starts_beyond_an_earlier_though_the_clock_is_wrong` |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | A gate's machine loses most of its time | | **None.** `a_gate_that_runs_for_a_tenth_of_the_time_keeps_no_player_and_costs_no_far_newcomer_a_tick` allows for the refused inputs |
 | An intent can outlast its 2 s | | **None.** [Rehearsals whose parts were stopped](bug-an-intent-outlasts-an-election.md#the-search) show it |
 | A gate and its partner stall together | `simulator` | `no_tick_is_late_though_every_gate_loses_a_third_of_its_time`, `two_gates_that_lose_half_their_time_cost_no_tick_after_three_seconds` |
-| Gates that all lose over half of their time | | **None.** The simulator charges a gate nothing for reading. [A rehearsal](../catching-up-under-overload.md#on-real-processes) shows it |
+| Gates that all lose over half of their time | | **None.** [A rehearsal](../catching-up-under-overload.md#on-real-processes) shows it |
 | A full house misses guards; 100,000 are late | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |
 | A crowd that takes over a tick to step | `simulator` | `lanes_that_have_no_room_make_no_tick_late` |
 | Very detailed venues | `world` | `a_move_looks_at_few_of_hundreds_of_zones`, `a_move_looks_at_few_of_the_slabs_under_it`, `a_step_is_quick_in_a_nook_that_earlier_rules_have_packed` |
@@ -36,8 +36,7 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 | Each replica is cut from another gate | `log` | `every_gate_is_answered_though_each_replica_is_cut_from_another_of_them` |
 | Slow disks make answers slow | `simulator` | `on_slow_disks_an_answer_comes_within_the_guards_50_ms` |
 | A leader's stall, with long round trips | `simulator` | `no_tick_is_late_when_one_replica_at_a_time_stalls_and_their_round_trips_take_20_ms` |
-| Far players lose over 0.1% of their inputs | `simulator` | `a_gate_that_stops_costs_no_more_inputs_than_the_guard_allows_just_beyond_250_ms_with_40_of_jitter`, `a_gate_that_stops_costs_far_players_on_a_lower_budget_no_more_inputs_than_the_guard_allows`; `far-side` in `audit/quick.txt` |
-| An input is missing from provisional state while its gate stalls | `simulator` | `an_input_shows_within_100_ms_though_its_gate_stalls_for_200` |
+| Far players lose over 0.1% of their inputs | `simulator` | `a_gate_that_stops_costs_no_more_inputs_than_the_guard_allows_just_beyond_250_ms_with_40_of_jitter`; `far-side` in `audit/quick.txt` |
 | An input takes just over 100 ms to show | | **None.** It was seen once, in `closing-time.toml` |
 | A second gate failure | `simulator` | `the_death_of_a_gate_that_players_have_just_fled_to_costs_them_no_final_tick` |
 | A change of gate with a ticket that is no longer good | `client` | `final_ticks_go_on_through_a_partner_though_the_login_service_takes_over_three_seconds`. **None** for over 256 at once |
@@ -459,7 +458,7 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [A spare and a mount point](bug-a-spare-and-a-mount-point.md): it could not set its old folder aside
 - [A late repair](bug-a-late-repair-stops-the-show.md) shut out replicas that their groups needed
 - [A machine that dies after a switch's vote](bug-a-machine-dies-after-the-vote.md) made the venue wait
-- [`change` split its own vote](bug-a-split-vote.md) when a machine died (partly open)
+- [`change` split its own vote](bug-a-split-vote.md) when a machine died
 - [The probe](bug-the-probe-and-a-wrong-certificate.md) was served where no player could connect
 - [The feed and a faulty bucket](bug-the-feed-and-damaged-reads.md): null players, and endless empty pages
 - [A gate that is cut from a lot's owner](bug-a-gate-without-provisional-scenes.md): it kept its players, with no provisional state
@@ -587,4 +586,15 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [Z4 to Z11 and Z13: the console says what is not so](bug-z-the-console-says-what-is-not-so.md)
 - [Z1 to Z3, Z12, Z14 and Z15: the page says what is not so, or hides its own controls](bug-z-the-page-says-what-is-not-so.md)
 - [BK1 and BK4: a part that could not check held up the one that was sound](bug-bk1-bk4-a-part-that-cannot-check.md)
+- [TK2: a part's log file had no bound](bug-a-log-file-had-no-bound.md)
+- [A newcomer hung up on a gate that was serving them (Y2)](bug-a-newcomer-hangs-up-on-a-gate-that-serves.md)
+- [`restore` took a longer branch's end for a loss in the branch that it was asked for](bug-a-note-of-another-branch.md)
+- [Old moves counted after a restore with a slow clock](bug-a-restore-behind-the-last-switch.md)
+- [A restore of a small, idle crowd went back up to a minute](bug-a-restore-of-an-idle-crowd.md)
+- [Machines that were stopped in turn left the last inputs out of the store](bug-a-stop-in-turn-leaves-ticks-unstored.md)
+- [A stray message about the body before last threw a player out](bug-a-stray-leave-threw-a-player-out.md)
+- [The doors stay shut after most sim nodes were lost](bug-doors-after-lost-nodes.md)
+- [Each of a player's gates left a tick to the other](bug-each-gate-left-a-tick-to-the-other.md)
+- [Ticks stayed late for seconds, on machines that were mostly idle](bug-lanes-crowded-onto-half-the-machines.md)
+- [A gate left no room for a partner that it had replaced](bug-room-for-a-replaced-partner.md)
 - [Leads that nobody has followed](leads.md)

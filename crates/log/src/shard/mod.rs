@@ -37,7 +37,7 @@ use quayside_cluster::protocol::message::{
 };
 use quayside_cluster::{Address, Event, Layout, Message, Outbox};
 use quayside_consensus::Consensus;
-use quayside_wire::{Answer, Refusal, Schedule, TICK, Time};
+use quayside_wire::{Answer, FINAL_WITHIN, INPUT_WINDOW, Refusal, Schedule, TICK, Time};
 use quayside_world::{BodyId, InputNumber, RULES_VERSION, TICKS_PER_SECOND, Tick};
 
 use super::control::NEVER_AHEAD_BY;
@@ -70,6 +70,9 @@ const MOST_TICKS_AHEAD: u64 = 4 * TICKS_PER_SECOND;
 /// One that moves its body may be this far beyond the control group's last seal. After a wait the schedule begins again at
 /// that seal, and a later one would move a silent player for over 2 s (P6). The rest of those is for its lapse.
 const MOST_MOVING_AHEAD: u64 = 2 * TICKS_PER_SECOND - 4;
+/// From when it is due, if its tick is to be stepped and final in time.
+const SEALED_WITHIN: Duration =
+    FINAL_WITHIN.saturating_sub(INPUT_WINDOW).saturating_sub(GRACE).saturating_sub(TICK);
 const SUMMARY_EVERY: u64 = 5 * TICKS_PER_SECOND;
 /// How many wakes' worth of inputs may wait for their commit: enough to ride out a disk's stall, and less in overload, when
 /// they would only be a queue that every seal has to wait in.
@@ -403,7 +406,9 @@ impl Shard {
         while seal_at(due.next()) <= now {
             due = due.next();
         }
-        let is_delayed = due > uncommitted.sealed && self.intake.delays_seal(now, has_work);
+        // One that an election has already held up has less time to wait, or none.
+        let has_time = due > uncommitted.sealed && now < seal_at(uncommitted.sealed.next()) + SEALED_WITHIN;
+        let is_delayed = due > uncommitted.sealed && self.intake.delays_seal(now, has_work && has_time);
         if is_delayed {
             due = uncommitted.sealed;
         }

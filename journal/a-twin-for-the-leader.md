@@ -20,7 +20,7 @@ So the leader did hand over, in 7 ms, but only as the spell was ending. It was t
 1. **The twin.** A gate sends each batch to every replica. A follower keeps it for 200 ms, unread. It looks into it only for a preview that the leader has not answered, or when it is elected.
    Gates no longer seek a shard's leader, give followers urgent copies, or send a successor anything again. They send an input again once later ones have been answered, or after the 200 ms, and otherwise eight at a time to find out.
 2. **A quick hand-over.** A shard's leader gives way once the median of its last seven heartbeats' lags is over 8 ms, and twice a follower's. That takes about 50 ms of a spell, and one stall cannot do it. It still happens only once in 3 s.
-3. **Catching up.** A leader that has emptied its queue is no longer taken for slow. It serves the newest first only after 100 ms, and not 30. An entry holds 8,192 answers, as every input now comes through two gates.
+3. **Catching up.** A leader that has emptied its queue is no longer taken for slow. It serves the newest first only after 100 ms, and not 30. A copy's answer takes a quarter of a place in an entry, as every input now comes through two gates.
 
 A follower previews only what its log does not rule out: nothing for a body that has left, from a replaced session, under another schedule, or with a number that has its answer.
 An input that is then refused all the same stays in provisional state until its tick is final, as one that a fallen leader had accepted always has. Raft's rules and the marks are as they were.
@@ -46,7 +46,7 @@ The example `shaky_leader`, six shows of about 15,800 inputs in all. Its leader 
 | With that, only the quick hand-over | **34, 48** | **371, 436** |
 | Only the end of being taken for slow | 74, 180 | 1,245, 1,605 |
 | Only newest first after 100 ms | 67, 73 | 1,689, 1,073 |
-| Only larger entries | 61, 100 | 1,370, 956 |
+| Only entries of twice the size, since replaced | 61, 100 | 1,370, 956 |
 | All, with that day's other changes | **10, 22** | 428, 434 |
 
 Two deals of one design differ by a third. So **the hand-over is the gain in answers, and the twin in what shows.** The three parts of catching up cannot be told from noise by themselves, and are kept for their reasons.
@@ -54,7 +54,17 @@ Two deals of one design differ by a third. So **the hand-over is the gain in ans
 With one shard of 10,000 players, two copies of each input, its real work and the same spells, the leader was out of time even between spells, as the model ran on a crowded computer. Answers took 493 ms at p90 before, and 151 with the twin.
 93.5% and 94.2% of inputs were accepted, and 96.7% with the rest, which then included the closing tick's turn below. That is one run each, and those runs do not repeat.
 
-At eight times what a shard can do (`flood`), none of 32 shows had a late tick. The worst took 388 ms.
+At eight times what a shard can do (`flood`), none of 32 shows had a late tick, and the worst took 388 ms. **With two copies of every input, 4 of 96 had one,** of up to 413, always as the flood began. Four changes followed, each added to the last:
+
+| | Shows with a late tick |
+|---|---|
+| No quick hand-over of a leader whose own load slows it | 4 of 96 (the figure above; the test had also failed without it) |
+| A successor's overdue seals wait only for their own ticks' inputs | 4 of 64 |
+| An entry is again one turn's work, and not two, with copies counted for less | 1 of 128 |
+| No seal waits for inputs once that would make its tick late | None of the test's 128 |
+
+So only the last two are seen to help, and the margin is thin. The second copies also put a shard that had two fifths of its time to spare over its capacity, again each time that it had caught up.
+So for 10 s after a backlog, a client copies an input to its partner only at its last chance. Near players then do without [their twin](a-twin-for-every-input.md).
 
 **On a fleet,** with that day's other changes and on other machines, the seals of each of nine leaders took 318 to 334 ms at p99, and 351 at worst. The two earlier runs had 316 to 346, and 367.
 The lead changed 15 times in 30 s, a few times for no gain. Batches came to 17,600 and 109 MB a second, and the log took 6.1 cores. Answers were no quicker, as [they waited for marks](a-mark-and-its-second-disk.md).

@@ -438,3 +438,25 @@ The median machine lost 5 to 8% of its time, and the worst 41 to 61%.
 
 Gates, shards and owners now have twins, each tuned in virtual time or on a small crowd, and each adds packets. Is a full house on time with them, and what is missed first? Do fewer, larger gates meet fewer stalls?
 One computer has neither the tunnels nor room for the crowd. The set is like the last.
+
+**No, and the twins gained nothing at p99: all else waited for marks.** d0695101 played four times, and then the build before the twins, on a new set with slower processors. Six to ten machines lost over a quarter of their time.
+
+| | [First](../benchmarks/runs/shared-machines/x1-peak-d0695101.json) | [32 gates](../benchmarks/runs/shared-machines/x2-peak-32-gates-d0695101.json) | [Again, with 48](../benchmarks/runs/shared-machines/x3-peak-d0695101.json) | [Two threads a gate](../benchmarks/runs/shared-machines/x4-peak-two-threads-d0695101.json) | [5032a608](../benchmarks/runs/shared-machines/x5-peak-5032a608.json) |
+|---|---|---|---|---|---|
+| Late ticks | 8 | 27 | 67 | 5 | 11 |
+| Final: median, p99 | 341, 384 | 344, 393 | 344, 396 | 342, 387 | 344, 393 |
+| Answers, p99 | 64 | 81 | 74 | 67 | 69 |
+| The slowest lot's pass: p99, worst | 42, 48 | 47, 71 | 50, 64 | 46, 65 | 55, 73 |
+| An input is missing, at worst | 175 | 122 | 142 | 132 | 155 |
+| Players for a server core | 578 | 588 | 524 | 556 | 628 |
+
+- **Every shard waited for the same two control machines,** which keep [its marks](a-mark-and-its-second-disk.md). No model had shown that, and it was not among the three stalls that we had set out to cover.
+- **The twins cost about a tenth more cores.** Fewer gates saved next to nothing, and were slower.
+- **Single players got a tick a second late,** in both builds, as [each gate had left it to the other](bugs/bug-each-gate-left-a-tick-to-the-other.md).
+- The clocks drifted by 2 ms in 100 s, so the later runs of the new build were 10 ms and more apart. Three had breaches of P6 just after the script's end, which we put down to packets that were still with a relay.
+- The new build's bots [count the copy that came first](the-copy-that-came-first.md), and its accepted shares may read high, by an error that was mended afterwards.
+
+## The twenty-fifth question
+
+With a shorter wait for marks, and ticks no longer left to each other: does the peak pass three times running, and the whole show once? How does af424dcd do in turn with it, and where does the time go in each?
+One computer cannot hold the crowd. The set is like the last two, taken as it comes, and its clocks are kept in step throughout.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_cluster::protocol::address::{Group, ReplicaId};
+use quayside_cluster::protocol::address::ReplicaId;
 use quayside_cluster::timeouts::{LEASE, QUORUM_PATIENCE};
 use quayside_wire::{TICK, Time};
 use quayside_world::Tick;
@@ -105,13 +105,8 @@ impl Consensus {
             best_follower.filter(|_| self.raft.is_disk_failing()),
         ];
         let relief = best_follower.filter(|_| self.offered_lag(now).is_none());
-        let wanted = [
-            better_called,
-            relief,
-            self.follower_out_of_the_spell(now),
-            self.much_quicker_follower(now),
-            self.proven_preferred_leader(now),
-        ];
+        let wanted =
+            [better_called, relief, self.much_quicker_follower(now), self.proven_preferred_leader(now)];
         // A transfer that can wait is made just after a seal. The successor then has most of a tick to take over, and
         // gates have as long to send again what was dropped.
         let has_time = std::mem::take(&mut self.leader_term.just_sealed)
@@ -171,22 +166,6 @@ impl Consensus {
         let successor =
             self.best_follower(now, |other| self.is_far_slower_than(other) && self.hears_all(other));
         successor.filter(|_| is_sure && self.election.is_settled(now))
-    }
-
-    /// A host takes time from a machine in spells of a few tenths of a second. A shard's successor has every input already, so
-    /// to hand over costs less than one more tick of a spell. Not so if its own load is what slows it: that goes with the
-    /// lead, and each step of the hand-over would wait for one of its long turns, with nothing sealed meanwhile.
-    fn follower_out_of_the_spell(&self, now: Time) -> Option<ReplicaId> {
-        let lag = self.lag.present_lag();
-        let is_in_a_spell = self.group != Group::Control
-            && !self.election.is_overloaded
-            && lag > SLOW_LAG
-            && self.election.is_settled(now);
-        self.best_follower(now, |other| {
-            is_in_a_spell
-                && self.hears_all(other)
-                && self.lag_of(other).is_some_and(|theirs| theirs * 2 < lag)
-        })
     }
 
     fn proven_preferred_leader(&mut self, now: Time) -> Option<ReplicaId> {

@@ -15,11 +15,11 @@ The other four ended a **bad spell**: for 0.3 s or more the leader's machine was
 
 So the leader did hand over, in 7 ms, but only as the spell was ending. It was that patient because a change of leader was dear: every gate sent the successor all that was unanswered, on top of what it had sent again after 50 and 100 ms.
 
-## What is kept
+## What was built
 
 1. **The twin.** A gate sends each batch to every replica. A follower keeps it for 200 ms, unread. It looks into it only for a preview that the leader has not answered, or when it is elected.
    Gates no longer seek a shard's leader, give followers urgent copies, or send a successor anything again. They send an input again once later ones have been answered, or after the 200 ms, and otherwise eight at a time to find out.
-2. **A quick hand-over.** A shard's leader gives way once the median of its last seven heartbeats' lags is over 8 ms, and twice a follower's. That takes about 50 ms of a spell, and one stall cannot do it. It still happens only once in 3 s.
+2. **A quick hand-over.** A shard's leader gives way once the median of its last seven heartbeats' lags is over 8 ms, and twice a follower's. That takes about 50 ms of a spell, and one stall cannot do it. It still happens only once in 3 s. **It was [taken out again](#the-quick-hand-over-lost-at-a-full-house).**
 3. **Catching up.** A leader that has emptied its queue is no longer taken for slow. It serves the newest first only after 100 ms, and not 30. A copy's answer takes a quarter of a place in an entry, as every input now comes through two gates.
 
 A follower previews only what its log does not rule out: nothing for a body that has left, from a replaced session, under another schedule, or with a number that has its answer.
@@ -104,3 +104,16 @@ Two rules for resends failed tests of recovery. A probe that went at most every 
   With the twin, followers could answer gates. By arithmetic that saves a hop and two of the leader's three chances to stall, about 4 ms at p99, for twice the answers and marks.
 - **Credit for each gate was not built,** so `shard::pace` still guesses, and a leader that is out of time still drops inputs after 200 ms.
 - **A leader's time for each input.** Its profile is flat, and mostly waits for memory. We found no easy third.
+
+## The quick hand-over lost at a full house
+
+It was the largest gain in virtual time, and a loss on real machines. At the peak a leader's own turns make its lag over 8 ms, so a follower always looks twice as quick. [On one set](a-full-house-on-shared-machines.md#the-twenty-fifth-question):
+
+| | Changes of a shard's leader in a run | Answers, p99 | Seals, p99 | Late ticks |
+|---|---|---|---|---|
+| af424dcd | 1, 3, 4 | 45, 49, 46 | 334, 334, 330 | 0, 3, 4 |
+| With the quick hand-over | 19, 19, 18 | 60, 58, 71 | 345, 352, 358 | 0, 8, 14 |
+| The first run without it | 0 | 50 | 340 | 3 |
+
+We had taken a change of leader to be cheap now. In the seconds that had one, answers took up to 0.5 s, which we did not trace. The commit "Take out the quick hand-over of a shard" removes it.
+Its test, `a_leader_that_begins_to_lose_a_third_of_its_time_hands_over_before_many_answers_are_slow`, stays as an expected failure. A rule that passes it must tell a leader's own load from its host's.

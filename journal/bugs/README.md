@@ -35,6 +35,7 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 | Acknowledgements over 50 ms | | `far-side` in `audit/quick.txt`, for bad lines. **None** for a flood or a rush |
 | Each replica is cut from another gate | `log` | `every_gate_is_answered_though_each_replica_is_cut_from_another_of_them` |
 | Slow disks make answers slow | `simulator` | `on_slow_disks_an_answer_comes_within_the_guards_50_ms` |
+| A busy leader's machine loses a third of its time | `simulator` | `a_leader_that_begins_to_lose_a_third_of_its_time_hands_over_before_many_answers_are_slow` |
 | A leader's stall, with long round trips | `simulator` | `no_tick_is_late_when_one_replica_at_a_time_stalls_and_their_round_trips_take_20_ms` |
 | Far players lose over 0.1% of their inputs | `simulator` | `a_gate_that_stops_costs_no_more_inputs_than_the_guard_allows_just_beyond_250_ms_with_40_of_jitter`; `far-side` in `audit/quick.txt` |
 | An input takes just over 100 ms to show | | **None.** It was seen once, in `closing-time.toml` |

@@ -16,7 +16,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [A full house with partners](a-full-house-with-partners.md): the same, timed at the players, and what it now costs.
 - [A full house on one computer](a-full-house-on-one-computer.md): the same crowd, with cluster and bots sharing cores.
 - [A full house on shared machines](a-full-house-on-shared-machines.md): where its late ticks wait, on machines as they come.
-- [Where the time goes](where-the-time-goes.md): a full house by phase, by machine and by thread, against its limits.
+- [Where the time goes](where-the-time-goes.md): a full house by phase and by machine, against its limits, before the twins and after. [An earlier table](runs/where-the-time-went-at-70326fe3.md) has the threads.
 - [A hundred thousand, and a festival](a-hundred-thousand.md): what we expected of them, and what broke first.
 - [Towards a hundred thousand](towards-a-hundred-thousand.md): a model of any size, the cliff that retries made, and what each change gains.
 - [Spreading back](spreading-back.md): players return to a zone that is back, in waves that grow only while they arrive.

@@ -460,3 +460,31 @@ One computer has neither the tunnels nor room for the crowd. The set is like the
 
 With a shorter wait for marks, and ticks no longer left to each other: does the peak pass three times running, and the whole show once? How does af424dcd do in turn with it, and where does the time go in each?
 One computer cannot hold the crowd. The set is like the last two, taken as it comes, and its clocks are kept in step throughout.
+
+**The peak passed once in three runs, and so did af424dcd. The twins cost a fifth more cores, and no fewer ticks are late.** 125067c3 and af424dcd played in turn. That showed [the quick hand-over](a-twin-for-the-leader.md#the-quick-hand-over-lost-at-a-full-house) to be a loss.
+So we stopped the whole show as it began, took that out, and played 83ef539d four times, on the same set but not in turn with the others. The hosts grew somewhat worse as the runs went on.
+
+| | af424dcd: [first](../benchmarks/runs/shared-machines/y2-peak-af424dcd.json), [second](../benchmarks/runs/shared-machines/y4-peak-af424dcd.json), [third](../benchmarks/runs/shared-machines/y6-peak-af424dcd.json) | 125067c3: [first](../benchmarks/runs/shared-machines/y1-peak-125067c3.json), [second](../benchmarks/runs/shared-machines/y3-peak-125067c3.json), [third](../benchmarks/runs/shared-machines/y5-peak-125067c3.json) | 83ef539d: [first](../benchmarks/runs/shared-machines/y7-peak-83ef539d.json), [second](../benchmarks/runs/shared-machines/y9-peak-83ef539d.json), [third](../benchmarks/runs/shared-machines/y10-peak-83ef539d.json) | Its whole show: [report](../benchmarks/runs/shared-machines/y8-full-house-83ef539d.json) | Limit |
+|---|---|---|---|---|---|
+| Machines that lost over a quarter of their time | 4, 6, 4 | 2, 7, 7 | 9, 7, 6 | 6 | |
+| Verdict | pass, fail, fail | fail, fail, fail | fail, fail, pass | fail | |
+| Late ticks | 0, 3, 4 | 0, 8, 14 | 3, 29, 0 | 3 | 0 |
+| Guards missed, of about 40 | 0, 2, 2 | 1, 2, 6 | 3, 5, 0 | 2 | 0 |
+| Median finality, ms | 338, 339, 338 | 331, 338, 341 | 339, 341, 336 | 337 | Aim: 325 |
+| Finality p99, ms | 378, 371, 364 | 360, 387, 397 | 372, 406, 363 | 372 | Aim: 334 |
+| A tick is with the last player, p99, ms | 446, 443, 440 | 407, 447, 453 | 434, 460, 411 | 436 | |
+| Acknowledgement p99, ms | 45.1, 49.3, 45.7 | 59.5, 57.9, 71.1 | 50.3, 66.3, 47.5 | 56.3 | 50 |
+| An input shows, p99, ms | 91, 92, 94 | 88, 97, 98 | 99, 103, 90 | 96 | 100 |
+| An input is missing from provisional state, at worst, ms | 100, 164, 108 | 96, 100, 131 | 154, 210, 82 | 166 | 100 |
+| Traffic to a player in the worst second, kbit | 280, 288, 293 | 283, 290, 280 | 295, 306, 278 | 290 | 300 |
+| Server cores | 58, 61, 61 | 66, 70, 74 | 75, 73, 72 | 65 | |
+| Of those, gates | 43, 44, 45 | 46, 50, 52 | 53, 52, 49 | 46 | |
+| Of those, sim nodes | 9, 10, 9 | 13, 13, 14 | 14, 14, 15 | 12 | |
+| Players for a server core | 677, 651, 654 | 604, 562, 531 | 531, 539, 553 | 615 | Aim: 1,600 |
+| Between machines, bots included, MB/s | 363, 379, 367 | 518, 546, 562 | 542, 561, 554 | 405 | Aim: 250 |
+
+- **This was a good set,** and af424dcd had never passed before. So the machines decide more than the build does, and three runs cannot show a small difference.
+- **What the twins gave:** the far bands of delay held their guard in all four runs of 83ef539d, and in one of af424dcd's three. Part of that is the bots' new counting. No relay stood still, and no run was void.
+- **What they did not give:** the worst input is missing for as long as before. Seals are later at p99, with 338 to 356 ms against 330 to 334, as is the answer. A leader now reads two copies of every input, and its followers' tunnels carry them too. We take that for the cause, and did not trace it.
+- **In the first run of 83ef539d two players were never sent one tick,** at 44.5 s, while a gate's bots waited 129 ms. af424dcd skipped none here. It is open.
+- In that run one control machine was slow, and only 13 of 1,200 ticks were stepped 20 ms or more after their seal, against 222 on the last set. That is all the evidence for [the shorter wait for marks](a-mark-and-its-second-disk.md).

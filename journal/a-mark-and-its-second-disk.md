@@ -25,4 +25,4 @@ The shard then goes on, and stops when that keeper is back. If that keeper's dis
 
 ## What it gains
 
-By arithmetic a mark that took 20 to 52 ms in that run now takes 8, as one keeper was quick throughout. **It has not been measured,** in the simulator or on real processes.
+By arithmetic a mark that took 20 to 52 ms in that run now takes 8, as one keeper was quick throughout. **It has not been measured by itself.** In [a later full house](a-full-house-on-shared-machines.md#the-twenty-fifth-question), on other machines with one slow keeper, 13 ticks of 1,200 were stepped 20 ms or more after their seal, against 222.

@@ -116,4 +116,4 @@ It was the largest gain in virtual time, and a loss on real machines. At the pea
 | The first run without it | 0 | 50 | 340 | 3 |
 
 We had taken a change of leader to be cheap now. In the seconds that had one, answers took up to 0.5 s, which we did not trace. The commit "Take out the quick hand-over of a shard" removes it.
-Its test, `a_leader_that_begins_to_lose_a_third_of_its_time_hands_over_before_many_answers_are_slow`, stays as an expected failure. A rule that passes it must tell a leader's own load from its host's.
+Its test, `a_leader_that_begins_to_lose_a_third_of_its_time_hands_over_before_many_answers_are_slow`, still passes, so the other changes give much of that gain. A better rule must tell a leader's own load from its host's.

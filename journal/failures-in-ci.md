@@ -37,3 +37,11 @@ The first run with the twins, beside builds and other tests. 3,628 passed and 7 
 | `retries_after_a_machine_has_stalled_are_few_and_die_out_within_a_second` | [Late halos and frames were sent twice](lanes-that-fell-behind.md) | Fixed |
 | `a_gate_that_stops_costs_far_players_on_a_lower_budget_no_more_inputs_than_the_guard_allows` | An expected failure that the twin for inputs has mended, in all 32 shows | It is a test |
 | `no_cue_is_late_and_the_band_stays_in_view_when_a_gate_or_the_logs_leader_fails` | **Not known.** One cue was late after a gate's death. The next build dealt the show anew, and 80 more shows had none | Open |
+
+## 125067c3
+
+Beside two release builds and some tests. One test failed, in 1,768 s.
+
+| Job | Cause | What was done |
+|---|---|---|
+| `a_budget_of_100_kbit_holds_and_no_long_cue_is_late_when_a_gate_dies_pauses_or_drains` | One show of 270 sent a player 100.6 kbit in a drain. The old gate had left room for the next gate's first frame, but not for that gate's bucket and the next partner's welcomes, and went on sending the far crowd | The far crowd now gives way to both buckets |

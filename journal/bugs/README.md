@@ -25,7 +25,7 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 | An intent can outlast its 2 s | | **None.** [Rehearsals whose parts were stopped](bug-an-intent-outlasts-an-election.md#the-search) show it |
 | A gate and its partner stall together | `simulator` | `no_tick_is_late_though_every_gate_loses_a_third_of_its_time`, `two_gates_that_lose_half_their_time_cost_no_tick_after_three_seconds` |
 | Gates that all lose over half of their time | | **None.** [A rehearsal](../catching-up-under-overload.md#on-real-processes) shows it |
-| A full house misses guards; 100,000 are late | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |
+| A full house misses guards, or skips a final tick; 100,000 are late | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |
 | A crowd that takes over a tick to step | `simulator` | `lanes_that_have_no_room_make_no_tick_late` |
 | Very detailed venues | `world` | `a_move_looks_at_few_of_hundreds_of_zones`, `a_move_looks_at_few_of_the_slabs_under_it`, `a_step_is_quick_in_a_nook_that_earlier_rules_have_packed` |
 | On three cores the doors let in a little too many | | **None.** It takes real cores: `twice-the-load.toml` |
@@ -35,7 +35,6 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 | Acknowledgements over 50 ms | | `far-side` in `audit/quick.txt`, for bad lines. **None** for a flood or a rush |
 | Each replica is cut from another gate | `log` | `every_gate_is_answered_though_each_replica_is_cut_from_another_of_them` |
 | Slow disks make answers slow | `simulator` | `on_slow_disks_an_answer_comes_within_the_guards_50_ms` |
-| A busy leader's machine loses a third of its time | `simulator` | `a_leader_that_begins_to_lose_a_third_of_its_time_hands_over_before_many_answers_are_slow` |
 | A leader's stall, with long round trips | `simulator` | `no_tick_is_late_when_one_replica_at_a_time_stalls_and_their_round_trips_take_20_ms` |
 | Far players lose over 0.1% of their inputs | `simulator` | `a_gate_that_stops_costs_no_more_inputs_than_the_guard_allows_just_beyond_250_ms_with_40_of_jitter`; `far-side` in `audit/quick.txt` |
 | An input takes just over 100 ms to show | | **None.** It was seen once, in `closing-time.toml` |

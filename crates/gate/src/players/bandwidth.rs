@@ -173,8 +173,10 @@ impl BandwidthBudget {
         self.filled = now + TICK;
     }
 
+    /// The next gate's first frame must fit. What the player can do without also gives way to that gate's bucket and its partner's,
+    /// which both begin full.
     pub fn leave_room_for_a_move(&mut self, now: Time) {
-        self.make_up_for(now, self.depths()[1]);
+        self.make_up_for(now, self.depths().iter().sum());
         self.tokens -= self.depths()[1] as i64 * BYTE;
     }
 

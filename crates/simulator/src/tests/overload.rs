@@ -105,10 +105,8 @@ fn a_busy_leader_that_loses_a_third_of_its_time_in_short_stalls_refuses_under_on
     assert_eq!(sum(|it| it.late_ticks), 0);
 }
 
-/// Its machine is slow from one moment to the next. That takes half a second to notice. A quicker rule passed this, but sent the
-/// lead round a full house's sound machines: see `journal/a-twin-for-the-leader.md`.
+/// Its machine is slow from one moment to the next. While that took half a second to notice, one answer in eleven took over 100 ms.
 #[test]
-#[should_panic(expected = "answers took over 100 ms")]
 fn a_leader_that_begins_to_lose_a_third_of_its_time_hands_over_before_many_answers_are_slow() {
     let show = |seed| one_show(seed, |_| Script::with_a_shaky_leader(seed, 15));
     let shows: Vec<Summary> = (0..6).into_par_iter().map(show).collect();

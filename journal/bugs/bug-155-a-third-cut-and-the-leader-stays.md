@@ -28,7 +28,10 @@ With each replica cut from another gate the lead moved once and then stayed, so 
 **Review.** On real processes the case failed without the fix and passed twice with it. With each replica cut from another gate, the lead moved twice, and once more after each election or restart, and did not go round.
 With two gates cut from the leader, silent players stopped within 52 ticks and the others walked on. The control group and five replicas were not tried.
 
-## Still open
+## No leader suits every gate
 
-If each replica is cut from another gate, no choice of leader serves all three, so no rule for handovers can mend it. A follower would have to pass inputs on and answers back, as it does for the control group's inquiries. That has not been tried.
-`every_gate_is_answered_though_each_replica_is_cut_from_another_of_them` is expected to fail.
+If each replica is cut from another gate, no choice of leader serves all three, so no rule for handovers can mend it. A follower would have to pass inputs on and answers back, as it does for the control group's inquiries.
+
+**Fix.** [They now do](../a-way-round-a-cut-link.md), and a shard's lead no longer moves for a gate.
+
+**Tests.** `every_gate_is_answered_though_each_replica_is_cut_from_another_of_them` in the log, which was expected to fail, and `nobody_leaves_their_gate_or_loses_an_input_though_each_replica_is_cut_from_another_gate` in the simulator.

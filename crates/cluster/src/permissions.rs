@@ -83,7 +83,7 @@ impl Permissions {
 
 fn is_theirs_to_say(from: Address, to: Address, message: &Message) -> bool {
     match message {
-        Message::PeerEnvelope(_) => {
+        Message::PeerEnvelope(_) | Message::Detour(_) => {
             matches!((from, to), (Address::Log(theirs, _), Address::Log(ours, _)) if theirs == ours)
         }
         Message::Inquiry(_) | Message::Findings(_) => match (from, to) {

@@ -85,6 +85,7 @@ mod tests {
             singles: vec![(body, first, Answer::TooOldToTell)],
             runs,
             disowned: vec![(body, first)],
+            passed_from: None,
         };
         let shares = routes.deal(answers.clone(), threads);
         assert!(shares.iter().all(|share| [&answers, &Answers::default()].contains(&share)));

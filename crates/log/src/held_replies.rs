@@ -74,6 +74,8 @@ impl Kind {
             Message::Findings(findings) => (!findings.fenced.is_empty()).then_some(Kind::Latest),
             // These put a ban in force, which must not wait. They confirm it to nobody.
             Message::Sanctions(_) | Message::LogPosition(_) => None,
+            // The leader has held these already.
+            Message::Answers(answers) if answers.passed_from.is_some() => None,
             // These tell of no commit.
             Message::NotLeader(_) | Message::Backlogged(_) | Message::Waiting(_) => None,
             // Gates and directors speak to people, so all else that they are sent waits.

@@ -34,7 +34,7 @@ pub use memory_disk::MemoryDisk;
 use quayside_cluster::protocol::address::{Group, ReplicaId};
 use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::lineage::ClusterId;
-use quayside_cluster::protocol::message::{HailReply, LogEnd};
+use quayside_cluster::protocol::message::{Detour, HailReply, LogEnd};
 use quayside_cluster::{Address, Event, Layout, Message, Outbox, Part};
 use quayside_consensus::{Consensus, Disk, DurableState, Holder, Store, ToApply};
 use quayside_wire::{TicketChecker, Time};
@@ -141,6 +141,9 @@ trait Machine: Send {
 
     /// This turn has sent that share, and the next comes at once.
     fn left_answers_over(&mut self, _now: Time) {}
+
+    /// The messages from the `first` on wait for no mark, and leave as this turn ends.
+    fn sends(&mut self, _now: Time, _first: usize, _out: &mut Outbox<Job>) {}
 
     /// This replica now leads and has applied all of earlier leaders' entries, or it has stopped leading.
     fn set_leading(&mut self, leads: bool, out: &mut Outbox<Job>);
@@ -403,9 +406,7 @@ impl Part for Replica {
     fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<Job>) {
         if matches!(
             message,
-            Message::Submit(_)
-                | Message::Heard(_)
-                | Message::SessionRequest(_)
+            Message::SessionRequest(_)
                 // A gate where nobody comes or goes calls its roll too seldom to show a broken link.
                 | Message::PullSanctions(_)
                 | Message::DirectorHeartbeat(_)
@@ -428,7 +429,8 @@ impl Part for Replica {
             Message::TellOpened(tell) => self.log.hear_roll_call(from, tell),
             Message::Marks(marks) => self.marks.hear(from, marks),
             // More batches would age the answers that nobody has heard yet, until they were forgotten. The gate sends it again.
-            Message::Submit(_) if self.leads() && self.replies.is_stuck() => {}
+            Message::Submit(_) | Message::Detour(Detour::Inputs(..))
+                if self.leads() && self.replies.is_stuck() => {}
             message => {
                 let first = out.messages.len();
                 self.machine.handle(now, from, message, &self.log, out);
@@ -485,6 +487,7 @@ impl Part for Replica {
         } else {
             self.work(now, first, out);
         }
+        self.machine.sends(now, first, out);
         let marks_due = self.marks.save(now, &self.log, out);
         for job in &out.jobs {
             if let Job::Write(_) | Job::SaveMarks { .. } | Job::SaveTail { .. } = job {

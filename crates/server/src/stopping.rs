@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use quayside_cluster::protocol::message::Closing;
+use quayside_cluster::protocol::message::{Closing, Detour};
 use quayside_cluster::{Address, Layout, Message, Outbox};
 use quayside_host::Config;
 
@@ -83,7 +83,10 @@ impl Stopping {
                 self.heard = Some(Instant::now());
                 false
             }
-            Message::Submit(_) | Message::SessionRequest(_) | Message::CallAttempt(_) => {
+            Message::Submit(_)
+            | Message::Detour(Detour::Inputs(..))
+            | Message::SessionRequest(_)
+            | Message::CallAttempt(_) => {
                 self.heard.take_if(|then| then.elapsed() > CLOSED_FOR);
                 self.heard.is_none()
             }

@@ -60,7 +60,6 @@ pub struct Liveness {
     /// Its last seal when it began to.
     listens_after: Tick,
     holds_seals: bool,
-    is_giving_way: bool,
     /// The last seal after which it has held the next. It does so once, or leaders that come and go might never seal.
     held_after: Option<Tick>,
     /// The control group's last seal at the last scan.
@@ -71,18 +70,18 @@ pub struct Liveness {
 }
 
 impl Liveness {
-    pub fn hear(&mut self, now: Time, gate: Address, heard: Heard) {
+    pub fn hear(&mut self, now: Time, gate: Address, heard: &Heard) {
         let thread: Thread = (gate, heard.thread);
         let told = self.reporters.date(now, thread, heard.made);
         let is_steady = self.reporters.hear(now, thread);
-        for (body, player, millis) in heard.bodies {
+        for &(body, player, millis) in &heard.bodies {
             if self.heard.len() < MOST_BODIES || self.heard.contains_key(&body) {
                 let known = self.heard.entry(body).or_insert_with(|| (player, Reports::default()));
                 known.0 = player;
                 known.1.note(told, thread, millis, is_steady);
             }
         }
-        for (player, millis) in heard.callers {
+        for &(player, millis) in &heard.callers {
             if self.callers.len() < MOST_BODIES || self.callers.contains_key(&player) {
                 self.callers.entry(player).or_default().note(told, thread, millis, is_steady);
             }
@@ -132,11 +131,6 @@ impl Liveness {
         open.sealed < open.control_sealed && self.schedules[0].is_some_and(is_overdue)
     }
 
-    /// Its successor hears a gate that it does not, so it leaves those whom it is not sure of to that one.
-    pub fn note_giving_way(&mut self, is_giving_way: bool) {
-        self.is_giving_way = is_giving_way;
-    }
-
     /// Whether those ticks must wait, as it has yet to hear who was silent in them.
     pub fn holds_seals(&self, now: Time) -> bool {
         self.holds_seals && now < self.listens_until
@@ -154,7 +148,7 @@ impl Liveness {
             self.schedules[0].is_none_or(|it| now > it.window_closes(open.control_sealed.next()));
         if now >= self.next_scan + LISTEN_FOR {
             // After a mere change of leader ticks go on being sealed, so a lapse cannot wait for long. Nor need it: no link has
-            // just come back, and within one report the followers have named any gate that only they hear.
+            // just come back, and within one report the followers have passed on those that only they get.
             let has_just_started = self.since.is_none_or(|since| now < since + LISTEN_FOR);
             let was_away = is_behind || control_is_away || has_just_started;
             self.listens_until = now + if was_away { LISTEN_FOR } else { REPORT_HEARD_EVERY };
@@ -167,7 +161,6 @@ impl Liveness {
         let listens = now < self.listens_until;
         self.next_scan = (now + SCAN_EVERY).min(if listens { self.listens_until } else { Time::NEVER });
         self.scanned_for = open.control_sealed;
-        let listens = listens || self.is_giving_way;
         let may_be_named = listens && self.since.is_some_and(|since| now < since + NAMED_WITHIN);
         let (mut silent, mut has_doubts) = (Vec::new(), false);
         let were_quiet = std::mem::take(&mut self.quiet);
@@ -193,8 +186,7 @@ impl Liveness {
             let Some((player, seated)) = self.heard.get(&body) else {
                 has_doubts |= may_be_named;
                 silent.extend(
-                    by_the_log(state.idle_ticks(account))
-                        .filter(|_| !(may_be_named || control_is_away || self.is_giving_way)),
+                    by_the_log(state.idle_ticks(account)).filter(|_| !(may_be_named || control_is_away)),
                 );
                 continue;
             };

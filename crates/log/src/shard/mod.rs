@@ -4,6 +4,7 @@ mod accounts;
 mod answer_window;
 mod batch;
 mod closed;
+mod detours;
 mod held;
 mod intake;
 mod liveness;
@@ -33,7 +34,7 @@ use quayside_cluster::protocol::address::{Group, ReplicaId, ShardId};
 use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::ids::Epoch;
 use quayside_cluster::protocol::message::{
-    Answers, Backlogged, Findings, Inquiry, LogEnd, Progress, Run, Submit, Submitted,
+    Answers, Backlogged, Detour, Findings, Inquiry, LogEnd, Progress, Run, Submit, Submitted,
 };
 use quayside_cluster::{Address, Event, Layout, Message, Outbox};
 use quayside_consensus::Consensus;
@@ -43,6 +44,7 @@ use quayside_world::{BodyId, InputNumber, RULES_VERSION, TICKS_PER_SECOND, Tick}
 use super::control::NEVER_AHEAD_BY;
 use super::{AT_ONCE, INPUTS_DECIDED_IN_A_WAKE, Job, Machine, encode};
 pub use batch::{Batch, OldInputs};
+use detours::Detours;
 use intake::Intake;
 use liveness::{Liveness, OpenTicks};
 use pace::Pace;
@@ -90,6 +92,7 @@ pub struct Shard {
     uncommitted: Option<Uncommitted>,
     intake: Intake,
     standby: Standby,
+    detours: Detours,
     /// What a new leader has taken over for ticks whose windows are still open. Its overdue seals do not wait for these.
     after_overdue_seals: Vec<(Address, Vec<Submitted>)>,
     inputs_in_a_wake: usize,
@@ -122,6 +125,7 @@ impl Shard {
             uncommitted: None,
             intake: Intake::default(),
             standby: Standby::default(),
+            detours: Detours::new(layout, id, replica),
             after_overdue_seals: Vec::new(),
             inputs_in_a_wake: INPUTS_DECIDED_IN_A_WAKE,
             pace: Pace::default(),
@@ -149,6 +153,25 @@ impl Shard {
         match &self.uncommitted {
             Some(uncommitted) => self.intake.add(now, gate, submit.inputs, uncommitted.sealed),
             None => self.standby.add(now, gate, submit.inputs),
+        }
+    }
+
+    fn take_detour(&mut self, now: Time, replica: Address, detour: Detour, out: &mut Outbox<Job>) {
+        match detour {
+            Detour::Callers(callers) => self.detours.hear_callers(now, replica, callers),
+            Detour::Wanted(gate, lacked) => {
+                self.detours.hear_wanted(now, replica, (gate, lacked), &self.standby, out)
+            }
+            Detour::Inputs(gate, submit) => {
+                self.detours.hear_of(now, gate);
+                self.submit(now, Address::Gate(gate), submit);
+            }
+            Detour::Heard(gate, heard) => {
+                self.detours.hear_of(now, gate);
+                self.liveness.hear(now, Address::Gate(gate), &heard);
+            }
+            Detour::Answers(gate, answers) => out.send(Address::Gate(gate), answers),
+            Detour::Backlogged(gate, warning) => out.send(Address::Gate(gate), warning),
         }
     }
 
@@ -522,6 +545,10 @@ impl Machine for Shard {
         self.pace.note_full_wake(now);
     }
 
+    fn sends(&mut self, now: Time, first: usize, out: &mut Outbox<Job>) {
+        self.detours.copy_replies(now, first, out);
+    }
+
     fn set_leading(&mut self, leads: bool, _: &mut Outbox<Job>) {
         self.uncommitted = leads.then(|| Uncommitted::new(self.layout.shards, &self.state));
         (self.waits, self.next_progress) = Default::default();
@@ -530,13 +557,24 @@ impl Machine for Shard {
     fn handle(&mut self, now: Time, from: Address, message: Message, log: &Consensus, out: &mut Outbox<Job>) {
         match message {
             // The reserve is for seals. Their senders repeat them.
-            Message::Submit(_) | Message::Inquiry(_) if log.lacks_space(now) => {}
-            Message::Submit(submit) => self.submit(now, from, submit),
+            Message::Submit(_) | Message::Detour(Detour::Inputs(..)) | Message::Inquiry(_)
+                if log.lacks_space(now) => {}
+            Message::Submit(submit) if let Address::Gate(gate) = from => {
+                self.detours.hear_inputs(now, gate, &submit, out);
+                self.submit(now, from, submit)
+            }
+            Message::Unanswered(unanswered) if let Address::Gate(gate) = from => {
+                self.detours.hear_unanswered(now, gate, unanswered)
+            }
+            Message::Detour(detour) => self.take_detour(now, from, detour, out),
             Message::PullInputs(pull) => {
                 self.pull_queue.take(now, from, self.is_an_owner(from), pull, &self.state)
             }
             Message::PullPreview(pull) => self.previews.take(now, from, pull, self.schedule()),
-            Message::Heard(heard) => self.liveness.hear(now, from, heard),
+            Message::Heard(heard) if let Address::Gate(gate) = from => {
+                self.liveness.hear(now, from, &heard);
+                self.detours.hear_report(now, gate, heard, out)
+            }
             Message::Inquiry(inquiry) => self.inquire(now, from, inquiry, log, out),
             Message::Findings(findings @ Findings { cut_off: Some(asker), .. })
                 if asker.0 < self.layout.replicas =>
@@ -569,7 +607,7 @@ impl Machine for Shard {
         if self.uncommitted.is_none() {
             self.liveness.watch_inputs(now, &self.state);
         }
-        self.liveness.note_giving_way(log.is_giving_way(now));
+        self.detours.wake(now, log.leader(), out);
         if self.open_ticks().is_some_and(|open| self.liveness.is_behind(now, open)) {
             self.lapse_the_silent(now);
         }

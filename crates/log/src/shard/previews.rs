@@ -5,7 +5,7 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use quayside_cluster::protocol::message::{Preview, PullInputs, PullPreview, Submitted, Whose};
-use quayside_cluster::timeouts::PREVIEW_AFTER;
+use quayside_cluster::timeouts::{INTAKE_KEEPS_FOR, PREVIEW_AFTER};
 use quayside_cluster::{Address, Outbox};
 use quayside_wire::{Schedule, TICK, Time};
 use quayside_world::{BodyId, Input, Tick};
@@ -16,6 +16,9 @@ use super::state::ShardState;
 use super::uncommitted::Uncommitted;
 use super::unscheduled::Timetable;
 use crate::Job;
+
+/// In ticks, of the asker. A follower that is further behind has dropped batches that its log does not have yet.
+const MOST_BEHIND: u64 = 1 + (INTAKE_KEEPS_FOR.as_micros() / TICK.as_micros()) as u64;
 
 /// What a replica has beyond its committed entries.
 pub enum Unlogged<'a> {
@@ -95,7 +98,8 @@ impl Previews {
     ) -> Time {
         let unlogged = LazyCell::new(unlogged);
         let due = self.asked.extract_if(.., |(due, ..)| *due <= now);
-        for (_, asker, pull) in due.filter(|(.., pull)| state.has_in_memory(pull.from)) {
+        let can_tell = |from: Tick| state.has_in_memory(from) && from <= state.sealed + MOST_BEHIND;
+        for (_, asker, pull) in due.filter(|(.., pull)| can_tell(pull.from)) {
             let Whose::These { known, fresh, .. } = &pull.bodies else { continue };
             let mut inputs = state.answer(&pull).inputs;
             let bodies = FxHashSet::from_iter(known.iter().chain(fresh.iter()).copied());

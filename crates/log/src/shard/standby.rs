@@ -76,6 +76,12 @@ impl Standby {
         });
     }
 
+    /// One gate's batches.
+    pub fn since(&self, time: Time, gate: Address) -> impl Iterator<Item = &[Submitted]> {
+        let batches = self.gates.get(&gate).into_iter().flat_map(|sent| &sent.batches);
+        batches.filter(move |(came, _)| *came >= time).map(|(_, batch)| &batch[..])
+    }
+
     /// Among them are some inputs that have been decided.
     pub fn undecided(&self, state: &ShardState) -> Vec<&[Submitted]> {
         let batches = self.gates.values().flat_map(|sent| sent.batches.range(sent.first_undecided(state)..));

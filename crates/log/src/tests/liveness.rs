@@ -349,26 +349,23 @@ fn an_intent_holds_though_the_replica_that_is_elected_cannot_hear_its_gate() {
         };
         hear(&mut rig, seconds(3), &[]);
         let first = rig.leader(SHARD).unwrap();
-        hear(&mut rig, seconds(2), &[first]);
-        let second = rig.leader(SHARD).unwrap();
-        let third = rig.followers(SHARD).into_iter().find(|&it| it != first).unwrap();
+        hear(&mut rig, seconds(3), &[first]);
+        let [second, third] = rig.followers(SHARD)[..] else { panic!("it has no leader") };
         hear(&mut rig, seconds(3), &[third]);
         rig.run_for(ms(after));
         // So that the third is elected.
         rig.censor(
             move |from, _, kind| {
-                if from == first && kind == Some(RaftKind::PreVote) { Fate::Lost } else { Fate::Sent }
+                if from == second && kind == Some(RaftKind::PreVote) { Fate::Lost } else { Fate::Sent }
             },
         );
-        rig.kill(second);
+        rig.kill(first);
         hear(&mut rig, seconds(4), &[third]);
-        assert_eq!(rig.elections.iter().rev().nth(1).map(|it| it.1), Some(third), "it kept the lead");
-        assert_eq!((rig.leader(SHARD), rig.lapses()), (Some(first), vec![]));
+        assert_eq!((rig.leader(SHARD), rig.lapses()), (Some(third), vec![]));
     }
 }
 
 #[test]
-#[should_panic(expected = "2 gates of 3 were answered")]
 fn every_gate_is_answered_though_each_replica_is_cut_from_another_of_them() {
     let (mut rig, body) = running_player();
     let tick = rig.witness.cluster_state().schedule.tick_at(rig.now);
@@ -384,10 +381,8 @@ fn every_gate_is_answered_though_each_replica_is_cut_from_another_of_them() {
         }
         inputs.iter().filter(|it| rig.witness.sendings[&(body, it.input.number)].answer.is_some()).count()
     };
-    // At first the lead still moves.
-    answered_of([2, 3, 4]);
-    let answered = answered_of([5, 6, 7]);
-    assert!(answered == 3, "{answered} gates of 3 were answered");
+    let answered = [[2, 3, 4], [5, 6, 7]].map(&mut answered_of);
+    assert!(answered == [3, 3], "{answered:?} gates of 3 were answered");
 }
 
 #[test]

@@ -385,9 +385,11 @@ impl Rig {
             Message::PeerEnvelope(PeerEnvelope { message: PeerMessage::NewState(_), .. }) => {
                 (self.censor)(from, to, Some(RaftKind::Append))
             }
-            Message::PeerEnvelope(_) | Message::Progress(_) | Message::Marks(_) | Message::People(_) => {
-                (self.censor)(from, to, None)
-            }
+            Message::PeerEnvelope(_)
+            | Message::Detour(_)
+            | Message::Progress(_)
+            | Message::Marks(_)
+            | Message::People(_) => (self.censor)(from, to, None),
             Message::Inquiry(_) | Message::Findings(_) if self.cut == Some((from, to)) => Fate::Lost,
             Message::SessionReply(_) if to == BYSTANDER => (self.censor)(from, to, None),
             _ => Fate::Sent,

@@ -135,7 +135,9 @@ fn a_leader_that_is_cut_off_only_from_gates_or_directors_gives_way_once() {
         for ((seed, show), (_, calm)) in
             shows_of(seconds(30), FaultProfile::SingleFaults, &[cut]).iter().zip(&calm)
         {
-            assert_eq!((show.elections, show.late_ticks), (calm.elections + 1, 0), "seed {seed}, {cut:?}");
+            // A shard's followers pass everything on instead.
+            let elections = calm.elections + u64::from(group != shard);
+            assert_eq!((show.elections, show.late_ticks), (elections, 0), "seed {seed}, {cut:?}");
             // Under a second's inputs, of thirty.
             assert!(show.refused < calm.refused + calm.accepted / 30, "seed {seed}, {cut:?}: {show:#?}");
         }

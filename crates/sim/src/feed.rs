@@ -32,7 +32,7 @@ const SLOWEST_ASKING: Duration = Duration::from_millis(100);
 const PORTION_TICKS: u64 = 90;
 /// How many ticks follow the first in one portion. Each costs a trip to a replica's disk, which sets the pace.
 pub const PORTION: u64 = PORTION_TICKS * 2 / 3;
-const LOT_SHIFT: u32 = 48;
+const LOT_SHIFT: u32 = PullInputs::LOT_SHIFT;
 
 /// Inputs by tick, in batches as they came. An input may be in several.
 pub type Batches = BTreeMap<Tick, Vec<Packed<Input>>>;

@@ -80,6 +80,7 @@ impl Previews {
     ) {
         // By a clock that is wrong it could be kept for any time.
         let due = schedule.filter(|it| frame == it.tick_at(now) || frame == it.tick_at(now + TICK));
+        self.asked.retain(|(_, by, earlier)| *by != asker || !pull.supersedes(earlier));
         self.asked.push((due.map_or(now, |it| it.start_of(frame) + PREVIEW_AFTER), asker, pull));
     }
 

@@ -38,7 +38,7 @@ impl PullQueue {
             (false, _) => &mut self.bulk,
         };
         self.needs_serving |= pull.from <= state.sealed;
-        queue.add(now, asker, pull, |pull, earlier| pull == earlier);
+        queue.add(now, asker, pull, PullInputs::supersedes);
     }
 
     pub fn stir(&mut self) {
@@ -104,5 +104,37 @@ impl PullQueue {
             Recall::begin(log, cursor, Recalled::Inputs(recalled), out);
         }
         if more { now + AT_ONCE } else { Time::NEVER }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_cluster::Message;
+    use quayside_cluster::protocol::address::NodeId;
+    use quayside_world::Tick;
+
+    use super::*;
+    use crate::tests::idle_consensus;
+
+    /// The lanes have had their answers from other replicas meanwhile, and have gone on.
+    #[test]
+    fn a_replica_that_was_behind_answers_only_the_last_pull_of_each_lane() {
+        let (mut queue, mut state, mut out) = (PullQueue::default(), ShardState::new(1), Outbox::default());
+        let lanes = [(0, 0u64), (0, 1), (1, 0)];
+        for (from, (node, lot)) in (1..=20).flat_map(|from| lanes.map(|lane| (from, lane))) {
+            let (known, since, fresh) = Default::default();
+            let (tag, bodies) = (lot << PullInputs::LOT_SHIFT | from, Whose::These { known, since, fresh });
+            let pull = PullInputs { tag, from: Tick(from), bodies };
+            queue.take(Time(from), Address::Sim(NodeId(node)), false, pull, &state);
+        }
+        state.sealed = Tick(20);
+        queue.stir();
+        queue.serve(Time(21), &state, &mut idle_consensus(), &mut out);
+        let answered = out.messages.iter().map(|(to, answer)| match answer {
+            Message::Inputs(answer) => (*to, answer.tag),
+            other => panic!("{other:?}"),
+        });
+        let last = lanes.map(|(node, lot)| (Address::Sim(NodeId(node)), lot << PullInputs::LOT_SHIFT | 20));
+        assert_eq!(Vec::from_iter(answered), last);
     }
 }

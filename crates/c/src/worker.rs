@@ -11,7 +11,8 @@ use futures_util::{FutureExt, StreamExt};
 use quayside_client::{Admission, Backlog, Client, Error, Floors, Update, Waiting};
 use quayside_wire::{Answer, Cue, CueDraft, LoginId, Person, PlayerId, Refusal};
 use quayside_world::{BodyId, Intent, Place, TICKS_PER_SECOND, Tick};
-use tokio::sync::{Notify, mpsc::Receiver};
+use tokio::sync::Notify;
+use tokio::sync::mpsc::{Receiver, UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant as TimerInstant, sleep_until};
 
 use crate::samples::Samples;
@@ -190,13 +191,16 @@ impl Worker {
         renewals: Option<mpsc::Receiver<Admission>>,
         commands: &mut Receiver<Command>,
     ) -> Result<(), Error> {
-        let mut early = Vec::new();
+        let (mut early, (offer, mut offers)) = (Vec::new(), unbounded_channel());
         let client = tokio::select! {
             biased;
-            client = self.enter(admission, queues, renewals) => client?,
-            () = keep_latest(commands, &mut early) => None,
+            client = self.enter(admission, queues, renewals, &mut offers) => client?,
+            () = keep_latest(commands, &mut early, &offer) => None,
         };
         let Some(mut client) = client else { return Ok(()) };
+        while let Ok(admission) = offers.try_recv() {
+            self.obey(&client, Command::Renew(admission));
+        }
         self.shared.is_performer.store(client.is_performer(), Ordering::Relaxed);
         self.shared.has_joined.store(true, Ordering::Release);
         for command in early {
@@ -237,6 +241,7 @@ impl Worker {
         admission: Admission,
         queues: bool,
         renewals: Option<mpsc::Receiver<Admission>>,
+        offers: &mut UnboundedReceiver<Admission>,
     ) -> Result<Option<Client>, Error> {
         let (events, shared) = (Arc::downgrade(&self.events), self.shared.clone());
         let renew = renewals.map(|answers| {
@@ -251,14 +256,22 @@ impl Worker {
             Box::new(asking_the_game(ask, answers, RENEWAL_PATIENCE)) as Box<_>
         });
         let Admission { gates, trust, ticket } = &admission;
-        self.wait(Client::start(gates, trust, ticket, queues, renew).await?).await
+        self.wait(Client::start(gates, trust, ticket, queues, renew).await?, offers).await
     }
 
-    async fn wait(&self, mut waiting: Waiting) -> Result<Option<Client>, Error> {
+    async fn wait(
+        &self,
+        mut waiting: Waiting,
+        offers: &mut UnboundedReceiver<Admission>,
+    ) -> Result<Option<Client>, Error> {
         loop {
             let next = tokio::select! {
                 biased;
                 () = self.shared.wants_to_leave.notified() => return waiting.leave().await.map(|()| None),
+                Some(admission) = offers.recv() => {
+                    waiting.renew(admission)?;
+                    continue;
+                }
                 next = waiting.next() => next,
             };
             let Some(told) = next else { return waiting.enter().await.map(Some) };
@@ -414,12 +427,20 @@ fn asking_the_game(
     }
 }
 
-/// Keeps the queue empty for however long the player waits to get in. No request is taken until then, and any other
-/// command replaces the last of its kind. Returns only if the game has freed its client.
-async fn keep_latest(commands: &mut Receiver<Command>, kept: &mut Vec<Command>) {
+/// Keeps the queue empty for however long the player waits to get in. No request is taken until then. A renewal is passed
+/// on at once, and any other command replaces the last of its kind. Returns only if the game has freed its client.
+async fn keep_latest(
+    commands: &mut Receiver<Command>,
+    kept: &mut Vec<Command>,
+    offer: &UnboundedSender<Admission>,
+) {
     while let Some(command) = commands.recv().await {
-        kept.retain(|it| discriminant(it) != discriminant(&command));
-        kept.push(command);
+        if let Command::Renew(admission) = command {
+            let _ = offer.send(admission);
+        } else {
+            kept.retain(|it| discriminant(it) != discriminant(&command));
+            kept.push(command);
+        }
     }
 }
 
@@ -491,6 +512,20 @@ mod tests {
                 }
             };
             assert!(matches!(event.kind, EventKind::Left));
+        }
+    }
+
+    #[test]
+    fn a_renewal_is_used_before_the_player_is_in() {
+        let [first, second] = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let [first_admission, second_admission] =
+            [&first, &second].map(|gate| admission(gate.local_addr().unwrap().to_string(), "ticket"));
+        let mut handle = crate::handle::Handle::connect(first_admission, false, true);
+        handle.renew(second_admission);
+        second.set_nonblocking(true).unwrap();
+        while second.accept().is_err() {
+            assert!(handle.poll().is_err(), "the join ended, and the renewal's gate was never dialled");
+            std::thread::sleep(Duration::from_millis(5));
         }
     }
 

@@ -37,4 +37,9 @@ impl Waiting {
     pub fn renew_with(&self, renew: impl FnMut() -> Option<Admission> + Send + 'static) -> io::Result<()> {
         self.client.renew_with(renew)
     }
+
+    /// As [`Client::renew`].
+    pub fn renew(&self, admission: Admission) -> io::Result<()> {
+        self.client.renew(admission)
+    }
 }

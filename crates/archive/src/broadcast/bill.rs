@@ -6,7 +6,7 @@ use quayside_cluster::cues::USUAL_LEAD;
 use quayside_cluster::protocol::calls::{Action, OFF_AIR};
 use quayside_cluster::protocol::cue_sheet::{Posted, Source, ends_other};
 use quayside_cluster::protocol::tick_events::TickEvents;
-use quayside_wire::{Cue, CueNumber, Numbering, Profile, Schedule};
+use quayside_wire::{Cue, Numbering, Profile, Schedule};
 use quayside_world::{BodyId, PlayerRole, Tick};
 
 #[derive(Clone, Debug, Default)]
@@ -15,8 +15,6 @@ pub struct Bill {
     performers: BTreeMap<BodyId, Profile>,
     /// By number, each with the tick in which it runs out or is replaced.
     cues: Vec<(Cue, Source, Tick)>,
-    /// Of the cues that the generation's first tick will repeat.
-    sources: BTreeMap<CueNumber, Source>,
     pub schedule: Option<Schedule>,
     pub numbering: Option<Numbering>,
     /// The operator has switched the broadcast off.
@@ -37,18 +35,27 @@ impl Bill {
         Bill { performers: profiles, cues, numbering, ..Bill::default() }
     }
 
-    /// For one that is yet to follow the first tick of a generation which opens with these.
-    pub fn expect(&mut self, cues: &[Posted]) {
-        self.sources = cues.iter().map(|posted| (posted.cue.number, posted.source())).collect();
+    /// For one whose cues are those with which a generation opens after `tick`. It has none of their calls, so an operator's
+    /// that is about to start may have been meant for now.
+    pub fn opening_after(mut self, tick: Tick) -> Bill {
+        let orders = self.cues.iter().filter(|(cue, source, ends)| {
+            *source == Source::Hand && &*cue.says.topic == OFF_AIR && cue.says.tick < *ends
+        });
+        let starts =
+            orders.map(|(cue, ..)| cue.says.tick).filter(|&starts| starts <= tick.next() + USUAL_LEAD);
+        self.hushed_until = starts.max().unwrap_or_default();
+        self
     }
 
     pub fn follow(&mut self, tick_events: &TickEvents) {
         let performers = tick_events.profiles.iter().filter(|(_, it)| it.role == PlayerRole::Performer);
         self.performers.extend(performers.cloned());
         tick_events.leaves.iter().for_each(|(body, _)| _ = self.performers.remove(body));
-        let sources = std::mem::take(&mut self.sources);
         for cue in &tick_events.cues {
-            self.post(cue, sources.get(&cue.number).copied().unwrap_or(tick_events.source_of(cue)));
+            // A generation soon repeats those that it has opened with, but not who gave them.
+            if self.cues.iter().all(|(known, ..)| known.number != cue.number) {
+                self.post(cue, tick_events.source_of(cue));
+            }
         }
         self.hush(tick_events);
         self.schedule = tick_events.schedule.or(self.schedule);
@@ -59,14 +66,7 @@ impl Bill {
     fn hush(&mut self, tick_events: &TickEvents) {
         let is_for_now = |action: &Action| matches!(action, Action::Cue(draft) if draft.tick == Tick(0));
         let calls = tick_events.calls.iter().filter(|it| it.action.goes_off_air() && is_for_now(&it.action));
-        // A generation's first tick has the cues that were still to come, but not their calls.
-        let carried_over = tick_events.cues.iter().map(|cue| &cue.says).filter(|says| {
-            self.schedule.is_none()
-                && (&*says.topic == OFF_AIR && says.lasts > 0)
-                && says.tick <= tick_events.tick + USUAL_LEAD
-        });
-        let starts = calls.filter_map(|it| Some(it.cue?.1)).chain(carried_over.map(|says| says.tick));
-        self.hushed_until = starts.fold(self.hushed_until, Tick::max);
+        self.hushed_until = calls.filter_map(|it| Some(it.cue?.1)).fold(self.hushed_until, Tick::max);
     }
 
     fn post(&mut self, cue: &Cue, source: Source) {

@@ -78,7 +78,7 @@ pub struct TickEvents {
 }
 
 impl TickEvents {
-    /// Of one of its cues. It does not know their places, nor the source of those that a generation's first tick repeats.
+    /// Of one of its cues. It does not know their places, nor the source of those that a new generation repeats.
     pub fn source_of(&self, cue: &Cue) -> Source {
         let is_called =
             self.calls.iter().any(|call| call.cue.is_some_and(|(number, _)| number == cue.number));

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use quayside_cluster::cues::CueBook;
 use quayside_cluster::protocol::calls::{Action, CallId, CallRecord, OFF_AIR};
+use quayside_cluster::protocol::finality::HORIZON;
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::tick_events::{Join, TickEvents};
@@ -203,7 +204,7 @@ fn a_break_or_a_move_to_another_place_reaches_back_to_the_last_checkpoint_that_w
 }
 
 /// The seconds, of the first ten, that have clips. Each cue is a tick that logs it, and its draft's `tick` and `lasts`.
-fn seconds_on_air(given: &[(u64, u64, u32)], has_the_calls: bool) -> Vec<u64> {
+fn seconds_on_air(given: &[(u64, u64, u32)]) -> Vec<u64> {
     let (mut camera, mut book) = (camera_at(Tick(0), Tick(0)), CueBook::default());
     for (mut events, inputs) in Tick(1).through(Tick(300)).map(log_of) {
         let tick = events.tick;
@@ -216,7 +217,7 @@ fn seconds_on_air(given: &[(u64, u64, u32)], has_the_calls: bool) -> Vec<u64> {
             let (id, action, cue) = (CallId(0), Action::Cue(draft), Some((number, events.cues[0].says.tick)));
             let (by, body, name, refused, login) = Default::default();
             let call = CallRecord { id, tick, by, action, body, name, cue, refused, login };
-            events.calls.extend(has_the_calls.then_some(call));
+            events.calls.push(call);
         }
         book.seal(&events);
         camera.step(&events, &inputs).unwrap();
@@ -230,25 +231,42 @@ fn seconds_on_air(given: &[(u64, u64, u32)], has_the_calls: bool) -> Vec<u64> {
 
 #[test]
 fn no_clip_has_the_tick_in_which_the_show_was_called_off_air_or_a_later_one() {
-    assert_eq!(seconds_on_air(&[(60, 0, u32::MAX)], true), [1]);
-    assert_eq!(seconds_on_air(&[(61, 0, u32::MAX), (170, 0, 0)], true), [1, 2, 9, 10]);
+    assert_eq!(seconds_on_air(&[(60, 0, u32::MAX)]), [1]);
+    assert_eq!(seconds_on_air(&[(61, 0, u32::MAX), (170, 0, 0)]), [1, 2, 9, 10]);
     // The call to go back on air has yet to take effect.
-    assert_eq!(seconds_on_air(&[(61, 0, u32::MAX), (170, 0, 0), (180, 0, u32::MAX)], true), [1, 2]);
+    assert_eq!(seconds_on_air(&[(61, 0, u32::MAX), (170, 0, 0), (180, 0, u32::MAX)]), [1, 2]);
 }
 
 #[test]
 fn an_off_air_cue_that_names_its_tick_cuts_nothing_before_that() {
-    assert_eq!(seconds_on_air(&[(61, 121, u32::MAX)], true), [1, 2, 3, 4]);
+    assert_eq!(seconds_on_air(&[(61, 121, u32::MAX)]), [1, 2, 3, 4]);
 }
 
 #[test]
 fn a_generation_that_opens_before_an_off_air_cue_has_started_opens_off_air() {
-    assert_eq!(seconds_on_air(&[(1, 0, u32::MAX)], false), [0; 0]);
+    let order = CueDraft { lasts: u32::MAX, topic: OFF_AIR.into(), ..CueDraft::default() };
+    let (bill, _) = opened_with(&order);
+    assert!(Tick(1).through(Tick(300)).all(|tick| bill.hides(tick, tick)));
+}
+
+/// The bill of a generation that has opened with an operator's cue, and that cue. As in a cluster, the first ticks have no cues, and
+/// the first that a leader seals repeats it.
+fn opened_with(order: &CueDraft) -> (Bill, CueNumber) {
+    let mut book = CueBook::default();
+    let number = book.give(Tick(0), None, order).unwrap();
+    let mut bill = Bill::new(Default::default(), book.sheet().posted(), None).opening_after(Tick(0));
+    for tick in Tick(1).through(Tick(HORIZON + 1)) {
+        let cues = if tick.0 > HORIZON { book.unrecorded().to_vec() } else { Vec::new() };
+        let schedule = (tick.0 == 1).then_some(Schedule { tick, starts: Time(0) });
+        bill.follow(&TickEvents { tick, cues, schedule, ..TickEvents::default() });
+    }
+    assert_eq!(bill.cues().count(), 1);
+    (bill, number)
 }
 
 #[test]
 fn a_break_that_was_planned_earlier_does_not_end_an_order_to_go_off_air() {
-    assert_eq!(seconds_on_air(&[(10, 180, 30), (61, 0, u32::MAX)], true), [1, 2]);
+    assert_eq!(seconds_on_air(&[(10, 180, 30), (61, 0, u32::MAX)]), [1, 2]);
 }
 
 #[test]
@@ -256,13 +274,9 @@ fn a_set_list_does_not_end_the_operators_off_air_cue_even_in_a_later_generation(
     let says =
         |tick, lasts| CueDraft { tick: Tick(tick), lasts, topic: OFF_AIR.into(), ..CueDraft::default() };
     for lasts in [0, 90] {
-        let (mut book, mut bill) = (CueBook::default(), Bill::default());
-        let number = book.give(Tick(0), None, &says(100, u32::MAX)).unwrap();
-        bill.expect(book.sheet().posted());
+        let (mut bill, number) = opened_with(&says(100, u32::MAX));
         let listed = Cue { number: CueNumber(number.0 + 1), by: None, says: says(300, lasts) };
-        for (tick, cues) in [(1, book.unrecorded().to_vec()), (237, vec![listed])] {
-            bill.follow(&TickEvents { tick: Tick(tick), cues, ..TickEvents::default() });
-        }
+        bill.follow(&TickEvents { tick: Tick(237), cues: vec![listed], ..TickEvents::default() });
         assert!(bill.hides(Tick(1000), Tick(1030)));
     }
 }

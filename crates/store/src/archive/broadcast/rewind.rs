@@ -110,10 +110,10 @@ fn bill_at(history: &History, tick: Tick) -> Result<Bill, HistoryError> {
 
 fn bill_at_start_of(stretch: &Stretch) -> Bill {
     let Some(opening) = stretch.opening.clone() else { return Bill::default() };
-    // A generation's own first tick tells the cues and the schedule.
-    let cues = if opening.pruned.is_some() { opening.programme.posted() } else { &[] };
-    let mut bill = Bill::new(opening.profiles, cues, opening.numbering);
-    bill.expect(opening.programme.posted());
+    let mut bill = Bill::new(opening.profiles, opening.programme.posted(), opening.numbering);
+    if opening.pruned.is_none() {
+        bill = bill.opening_after(opening.tick);
+    }
     (bill.schedule, bill.is_off_air) = (opening.pruned.map(|cut| cut.schedule), opening.is_off_air);
     bill
 }

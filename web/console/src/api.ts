@@ -1,3 +1,4 @@
+import { tabStorage } from "../../venue/src/net/tab-storage";
 import type { Board, Call } from "./board";
 import { byId, toast } from "./dom";
 import { type Overview, readOverview } from "./overview";
@@ -7,7 +8,7 @@ const TOKEN = "quayside-operator-token";
 /** A link brings the token after its `#`, which is never sent. It is then taken out of the address. */
 function takeTokenFromLink() {
   if (!location.hash) return;
-  sessionStorage.setItem(TOKEN, location.hash.slice(1));
+  tabStorage.set(TOKEN, location.hash.slice(1));
   history.replaceState(null, "", location.pathname);
   byId<HTMLDialogElement>("sign-in").close();
 }
@@ -16,8 +17,8 @@ addEventListener("hashchange", takeTokenFromLink);
 
 function askForToken(): Promise<unknown> {
   const [dialog, input] = [byId<HTMLDialogElement>("sign-in"), byId<HTMLInputElement>("token")];
-  byId("token-refused").hidden = !sessionStorage.getItem(TOKEN);
-  dialog.onsubmit = () => sessionStorage.setItem(TOKEN, input.value.trim());
+  byId("token-refused").hidden = !tabStorage.get(TOKEN);
+  dialog.onsubmit = () => tabStorage.set(TOKEN, input.value.trim());
   byId<HTMLDialogElement>("question").close("");
   if (!dialog.open) dialog.showModal();
   return new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
@@ -33,7 +34,7 @@ const forPeople = (words: string): string =>
 async function request(path: string, init: RequestInit = {}): Promise<Response> {
   for (;;) {
     // What was pasted may hold characters that no header can. It is then refused like any wrong token.
-    const token = (sessionStorage.getItem(TOKEN) ?? "").replace(/[^ -~]/g, "?");
+    const token = (tabStorage.get(TOKEN) ?? "").replace(/[^ -~]/g, "?");
     const headers = { Authorization: `Bearer ${token}` };
     const response = await fetch(`../api/${path}`, { ...init, headers }).catch(() => {
       throw new Unanswered("The console's program does not answer. Start it again.");

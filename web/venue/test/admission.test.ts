@@ -1,4 +1,5 @@
-import { afterEach, expect, test, vi } from "vitest";
+import { afterEach, expect, onTestFinished, test, vi } from "vitest";
+import { tabStorage } from "../src/net/tab-storage.js";
 import { askForAdmission, Refusal, visitIn } from "../src/net/visit.js";
 
 afterEach(() => void vi.unstubAllGlobals());
@@ -23,6 +24,13 @@ function open(token: string | undefined, hash: string, answers: string[]) {
 test("a token in the link gets tickets, and leaves the address", async () => {
   const { location, ask } = open("abc", "#abc", []);
   expect([await ask(), location.hash, await ask()]).toEqual([{ ticket: "t" }, "", { ticket: "t" }]);
+});
+
+test("a token is kept for the page in a browser that refuses storage", async () => {
+  const { ask } = open("abc", "#abc", []);
+  vi.stubGlobal("sessionStorage", undefined);
+  onTestFinished(() => tabStorage.remove("quayside-operator-token"));
+  expect([await ask(), await ask()]).toEqual([{ ticket: "t" }, { ticket: "t" }]);
 });
 
 test("a visitor is asked until the token is right, or they give up", async () => {

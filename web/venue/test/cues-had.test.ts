@@ -25,3 +25,16 @@ test("the cues of a player who was shown out are given to the next page's client
   worker.onmessage({ data: { kind: "cuesHad", bytes } });
   expect([await load(), await load()]).toEqual([bytes, undefined]);
 });
+
+test("a page joins in a browser that refuses storage", async () => {
+  const sent: ToWorker[] = [];
+  onTestFinished(() => void vi.unstubAllGlobals());
+  vi.stubGlobal("Worker", function () {
+    return { postMessage: (it: ToWorker) => sent.push(it) };
+  });
+  vi.stubGlobal("document", { addEventListener() {} });
+  vi.stubGlobal("sessionStorage", undefined);
+  void new Link(async () => ({ gates: [], ticket: "" }), 0);
+  await new Promise((done) => setTimeout(done));
+  expect(sent.map((it) => it.kind)).toContain("admit");
+});

@@ -1,5 +1,6 @@
 import type { Admission } from "quayside-client";
 import { keep, recall } from "./memory.js";
+import { tabStorage } from "./tab-storage.js";
 
 /** Who the visitor wants to be, and where. A link can carry all of it. A name and a look are also remembered. */
 export interface Visit {
@@ -47,7 +48,7 @@ function askForToken(why: string): void {
   history.replaceState(null, "", location.pathname + location.search);
   if (!token) throw new Refusal(why);
   // A header cannot hold every character, and a token has none that this changes.
-  sessionStorage.setItem(TOKEN, encodeURI(token.trim()));
+  tabStorage.set(TOKEN, encodeURI(token.trim()));
 }
 
 const TICKET_WITHIN_MS = 10_000;
@@ -70,7 +71,7 @@ export async function askForAdmission(visit: Visit): Promise<Admission & { broad
       body: JSON.stringify({ number, ...visit }),
       signal: AbortSignal.timeout(TICKET_WITHIN_MS),
     }).catch(() => Promise.reject(new Error("The ticket service does not answer. Try again.")));
-  const askWithToken = () => ask({ Authorization: `Bearer ${sessionStorage.getItem(TOKEN) ?? ""}` });
+  const askWithToken = () => ask({ Authorization: `Bearer ${tabStorage.get(TOKEN) ?? ""}` });
   let response = await ask();
   if (response.status === 401) response = await askWithToken();
   while (response.status === 401) {

@@ -28,6 +28,12 @@ pub const CHANGES: &[Change] = &[
         forward: |it| set_field(it, "precedes_format_6", true.into()),
         back: None,
     },
+    Change {
+        of: "ControlEntry",
+        formats: Format::Second..=Format::Seventh,
+        forward: |it| set_field(it, "precedes_format_8", true.into()),
+        back: None,
+    },
     // These let a spectator of e83258b resume, whose protocol is no longer spoken.
     Change {
         of: "ControlState",

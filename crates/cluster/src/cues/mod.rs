@@ -14,6 +14,7 @@ use quayside_world::{BodyId, TICKS_PER_SECOND, Tick};
 use serde::{Deserialize, Serialize};
 
 pub use self::programme::Programme;
+use crate::protocol::calls::OFF_AIR;
 use crate::protocol::cue_sheet::{CueSheet, PerformersCue, Posted, Source};
 use crate::protocol::set_list::{BadSetList, Runner, SetChange, SetCommand, SetList};
 use crate::protocol::tick_events::TickEvents;
@@ -27,6 +28,8 @@ const MOST_LEAD: u64 = 3600 * TICKS_PER_SECOND;
 /// Cues that hold or are still to come. Performers cannot take the operator's last places.
 const MOST_OPEN: usize = 64;
 const MOST_OPEN_FOR_PERFORMERS: usize = 48;
+/// Places beyond those, for the operator's orders to go off air or back on now. Each ends the last as it starts.
+const SPARE_FOR_OFF_AIR: usize = 16;
 /// Performers may give no cue on a topic that begins with this.
 const OPERATORS_OWN: &str = "operator.";
 /// Every cue costs every player a packet, so all performers together may give so many in so many ticks.
@@ -39,6 +42,9 @@ pub struct CueBook {
     /// These go into the next tick's events, and so into history.
     unrecorded: Vec<Cue>,
     set_change: Option<SetChange>,
+    /// While an entry from before format 8 is applied: an order to go off air has no spare place.
+    #[serde(skip)]
+    pub precedes_format_8: bool,
     /// While an entry from before format 6 is applied: a command to the set list delays only cues on its own topics,
     /// and performers may use any topic.
     #[serde(skip)]
@@ -87,7 +93,9 @@ impl CueBook {
         let lent =
             count(&|it| it.cue.by.is_some() && it.ends > sealed).saturating_sub(MOST_OPEN_FOR_PERFORMERS);
         let lent = if by.is_none() && !self.precedes_format_5 { lent } else { 0 };
-        let most_open = most_open + usize::from(replaces) + lent;
+        let is_an_order = by.is_none() && &*draft.topic == OFF_AIR && draft.tick == Tick(0);
+        let spare = if is_an_order && !self.precedes_format_8 { SPARE_FOR_OFF_AIR } else { 0 };
+        let most_open = most_open + usize::from(replaces) + lent + spare;
         match () {
             () if by.is_some() && draft.topic.starts_with(OPERATORS_OWN) && !self.precedes_format_6 => {
                 Err(CueRefusal::NotAllowed)

@@ -102,6 +102,19 @@ fn performers_cannot_fill_the_sheet_and_what_holds_for_ever_can_be_ended() {
 }
 
 #[test]
+fn the_operator_can_go_off_air_and_back_on_however_full_the_sheet_is() {
+    let mut log = Log::default();
+    (0..MOST_OPEN).for_each(|nth| assert!(log.give(None, draft(&nth.to_string(), 0, u32::MAX)).is_ok()));
+    for lasts in [u32::MAX, 90, 0].repeat(20) {
+        assert!(log.give(None, draft(OFF_AIR, 0, lasts)).is_ok());
+        log.run(15);
+    }
+    assert_eq!(log.give(None, draft("new", 0, 0)), Err(CueRefusal::Full));
+    log.book.precedes_format_8 = true;
+    assert_eq!(log.give(None, draft(OFF_AIR, 0, u32::MAX)), Err(CueRefusal::Full));
+}
+
+#[test]
 fn a_performer_who_is_lent_a_place_to_replace_a_cue_takes_none_of_the_operators() {
     let mut log = Log::default();
     for nth in (0..48).chain([0]) {

@@ -88,6 +88,8 @@ pub struct ControlEntry {
     pub absences: AbsenceNews,
     /// Its calls must get the answers that they had: cues were dated otherwise, and moves refused otherwise.
     pub precedes_format_6: bool,
+    /// So must an order to go off air, which a full sheet of cues refused.
+    pub precedes_format_8: bool,
 }
 
 impl ControlEntry {
@@ -115,6 +117,7 @@ impl ControlEntry {
             start: _,
             secret: _,
             precedes_format_6: _,
+            precedes_format_8: _,
         } = self;
         let counts = [
             sessions.len(),
@@ -340,6 +343,7 @@ impl ControlState {
             note(self);
         }
         self.cues.precedes_format_6 = control_entry.precedes_format_6;
+        self.cues.precedes_format_8 = control_entry.precedes_format_8;
         self.secret = self.secret.or(control_entry.secret);
         if let Some(start) = control_entry.start {
             let is_renamed = start.copy_of == Some(self.lineage().cluster);

@@ -18,8 +18,17 @@ With one archive dead and a second without the shared store, or two without it, 
 | A director that is far behind stays silent | A thief who leads can hold every director back with a bad plan. Sim nodes send heartbeats whatever the plan |
 | An archive stays silent from a failure until an upload arrives | One that has stood by since an old failure would be silent for as long as a false claim kept it waiting for ticks |
 
-**Tests.** `a_director_that_cannot_confirm_a_checkpoint_holds_it_back_only_while_it_hears_a_sim_node` and `the_last_archive_that_reaches_a_shared_store_goes_on_filling_it`. `one_archive_that_has_the_store_again_is_enough_to_hold_back_a_false_claim` guards the other side. BK4 has been played again on real processes, and passes.
+**Tests.** Those below, and `the_last_archive_that_reaches_a_shared_store_goes_on_filling_it`. `one_archive_that_has_the_store_again_is_enough_to_hold_back_a_false_claim` guards the other side. BK4 has been played again on real processes, and passes.
 
 **Cost.** While a shared store is away for all, one archive's key is enough to make the log drop unstored history. The log cannot tell that from two archives that have lost the store. Likewise one director's key is enough while no sim node runs.
 
 **Left.** With one of its kind dead, a director that hears only some sim nodes, or an archive that is cut off from a shard, still answers and cannot check.
+
+## Two more who could not check
+
+A later independent test found the same stop, with one director dead, if the second's machine could not run the show's rules, or if it had restarted and could hear sim nodes but not reach them.
+
+The rule of 3 s is gone. A director that does not know yet now sends the question to the last sim node that it heard, and answers when that sends it back. One that cannot run the rules says nothing.
+We first let any echo of the last 3 s count. A thief who asked every 3.5 s would then have found it silent every time.
+
+An alarmed director still answers, since a thief who announces false footprints can cause an alarm. The tests are `a_director_that_cannot_confirm_a_checkpoint_holds_it_back_only_while_it_can_talk_with_a_sim_node` and `a_director_that_cannot_run_the_rules_holds_no_checkpoint_back`. It costs two messages for each question that comes too early.

@@ -37,7 +37,7 @@ pub struct HostFault {
 }
 
 impl HostFault {
-    fn new(module: &Module, error: &wasmtime::Error) -> HostFault {
+    pub fn new(module: &Module, error: &impl std::fmt::Display) -> HostFault {
         HostFault { module: module.clone(), why: format!("{error:#}").replace('\n', " ") }
     }
 }

@@ -393,6 +393,7 @@ impl Part for Sim {
             (Address::Director(_), Message::ResendReports(request)) => {
                 self.resend_reports(from, request, out)
             }
+            (Address::Director(_), Message::Sounding(sounding)) => out.send(from, sounding),
             (_, Message::CheckpointPart(checkpoint_part)) => {
                 if let Some(lane) = self.lanes.get_mut(&checkpoint_part.lot) {
                     lane.restore(checkpoint_part);

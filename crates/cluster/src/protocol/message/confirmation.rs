@@ -4,7 +4,7 @@ use quayside_world::{Digest, Tick};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
-use crate::protocol::address::Address;
+use crate::protocol::address::{Address, ReplicaId};
 use crate::protocol::finality::{Checkpoint, LotHashes};
 use crate::protocol::history::Head;
 
@@ -21,6 +21,13 @@ pub struct Subject {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AskToConfirm {
     pub proposer: Address,
+    pub subject: Subject,
+}
+
+/// A director that does not know yet to a sim node, which sends it back. That shows the director that it has the means to find out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sounding {
+    pub asker: ReplicaId,
     pub subject: Subject,
 }
 

@@ -2,6 +2,7 @@
 //! and when that changes, which affects only speed. [`Consensus`] joins the two, for the group's state machine to use.
 //! To this crate an entry is only bytes.
 
+mod catching_up;
 mod disk;
 mod holder;
 mod leadership;
@@ -13,6 +14,7 @@ mod space;
 
 use std::time::Duration;
 
+use catching_up::{Arrears, Download};
 use leadership::{Callers, Election, HoldOff, Judge, LagMeter, LeaderTerm, RoundTrips};
 use overlap::Overlap;
 use quayside_cluster::protocol::address::{Group, ReplicaId};
@@ -35,8 +37,8 @@ pub use self::safety::roll_call::STOPPED_FOR_LOSS;
 pub use self::safety::tails::{TAIL_SLOTS, continuation};
 pub use self::safety::{Standing, Store};
 
-/// The pause between two reads of old entries for a follower that is far behind. At a megabyte a read, the follower
-/// catches up at about 100 MB a second, and its leader still has time for the show.
+/// The pause between two reads of old entries for a follower that is far behind. At a megabyte a read that is at most
+/// 100 MB a second, and the disk still has time for syncs.
 const BETWEEN_FETCHES: Duration = Duration::from_millis(10);
 /// How long each replica's turn to compact its log lasts. See [`Consensus::may_compact`].
 const COMPACTION_TURN: Duration = Duration::from_millis(300);
@@ -80,6 +82,8 @@ pub struct Consensus {
     round_trips: RoundTrips,
     hold_off: HoldOff,
     callers: Callers,
+    arrears: Arrears,
+    download: Option<Download>,
     pub space: Space,
     pub overlap: Overlap,
     next_overtake: Time,
@@ -111,6 +115,8 @@ impl Consensus {
             round_trips: RoundTrips::new(layout.replicas),
             hold_off: HoldOff::default(),
             callers: Callers::default(),
+            arrears: Arrears::new(layout.replicas),
+            download: None,
             space: Space::default(),
             overlap: Overlap::default(),
             next_overtake: Time::NEVER,
@@ -217,6 +223,7 @@ impl Consensus {
 
     /// Returns the entry's index.
     pub fn propose(&mut self, data: Vec<u8>) -> u64 {
+        self.arrears.note_proposal(data.len());
         self.raft.propose(data)
     }
 
@@ -310,10 +317,11 @@ impl Consensus {
         if self.is_blank() {
             self.roll_call.ask(now, out);
         }
-        if self.has_waited_for_a_leader(now) {
+        if self.has_waited_for_a_leader(now) && self.download.is_none() {
             self.raft.ask_for_state(was_heartbeat_due);
         }
         if was_heartbeat_due {
+            self.ask_again_for_piece(now);
             self.space.wake(now, out);
             self.complain(now, out);
         }
@@ -350,7 +358,11 @@ impl Consensus {
 
     /// A message is timestamped as it leaves, which may be a sync later than it was made.
     fn send_outgoing(&mut self, now: Time, out: &mut Outbox<impl From<Job>>) {
-        for (to, mut envelope) in self.raft.take_outgoing() {
+        let made = self.raft.take_outgoing().into_iter();
+        let mut outgoing: Vec<_> =
+            made.filter_map(|(to, it)| Some((to, self.arrears.screen(to, it)?))).collect();
+        outgoing.extend(self.take_arrears(now));
+        for (to, mut envelope) in outgoing {
             self.spare_disk_of(now, to, &mut envelope.message);
             let peer = &mut self.election.peers[to.index()];
             match &envelope.message {
@@ -360,7 +372,8 @@ impl Consensus {
                 _ => {}
             }
             let timestamps = self.round_trips.timestamps(now, to);
-            out.send(Address::Log(self.group, to), PeerEnvelope { timestamps, ..envelope });
+            let message = Consensus::abridge(envelope.message);
+            out.send(Address::Log(self.group, to), PeerEnvelope { timestamps, message, ..envelope });
         }
     }
 

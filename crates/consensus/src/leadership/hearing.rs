@@ -71,19 +71,25 @@ impl Consensus {
         }
     }
 
-    fn process(&mut self, now: Time, from: ReplicaId, mut envelope: PeerEnvelope) {
+    fn process(&mut self, now: Time, from: ReplicaId, envelope: PeerEnvelope) {
+        let Some(mut envelope) = self.assemble(now, from, envelope) else { return };
         if let PeerMessage::Raft(RaftMessage { entries, .. })
         | PeerMessage::NewState(NewState { entries, .. }) = &mut envelope.message
             && !entries.is_empty()
         {
             self.space.trim(now, entries, self.raft.unsynced());
         }
-        let peer = &mut self.election.peers[from.index()];
+        let (term_led, peer) = (self.term_led(), &mut self.election.peers[from.index()]);
         match &envelope.message {
             PeerMessage::Status(status) => {
                 (peer.fitness, peer.recovered) = (Some(status.fitness), status.recovery_report.recovered)
             }
             PeerMessage::Callers(callers) => peer.callers = (now, callers.clone()),
+            PeerMessage::Raft(answer)
+                if Some(answer.term) == term_led && self.arrears.hides(from, answer) =>
+            {
+                return peer.last_answer = now;
+            }
             PeerMessage::Raft(message) if !self.wants(now, from, message) => return,
             &PeerMessage::Raft(RaftMessage { kind, term, log_term, index, .. }) => {
                 let (ballot, led) = ((self.raft.term(), self.raft.vote()), self.term_led());
@@ -130,7 +136,7 @@ impl Consensus {
         }
     }
 
-    fn wants(&self, now: Time, from: ReplicaId, message: &RaftMessage) -> bool {
+    pub(crate) fn wants(&self, now: Time, from: ReplicaId, message: &RaftMessage) -> bool {
         match message.kind {
             kind if !self.raft.admits(kind) => false,
             RaftKind::PreVote => !self.has_leader(now) && !self.goes_before(now, from, message),

@@ -40,7 +40,7 @@ use state_transfer::StateTransfer;
 pub use store::Store;
 use write_queue::{AfterSync, WriteQueue};
 
-const MESSAGE_BYTES: u64 = 128 << 10;
+const MESSAGE_BYTES: u64 = crate::catching_up::PIECE as u64;
 const MESSAGES_IN_FLIGHT: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -177,6 +177,10 @@ impl RaftNode {
         self.recovery.report(self.term(), self.last())
     }
 
+    pub fn snapshot(&self) -> &LogSnapshot {
+        self.node.store().snapshot()
+    }
+
     pub fn course(&self) -> Course {
         self.node.store().course(self.last_delivered)
     }
@@ -271,6 +275,7 @@ impl RaftNode {
             PeerMessage::GetState { after } => self.give_state(from, after),
             PeerMessage::NewState(state) if self.recovery.may_copy(from) => self.take_state(state),
             PeerMessage::NewState(_) | PeerMessage::Callers(_) => {}
+            PeerMessage::Abridged(_) | PeerMessage::GetSummary(_) | PeerMessage::Summary(_) => {}
         }
     }
 
@@ -571,7 +576,12 @@ impl RaftNode {
 
     fn post(&self, message: eraftpb::Message) -> Option<(ReplicaId, PeerEnvelope)> {
         let to = convert::replica(message.to).expect("Raft sends only to members");
-        self.promise(to, PeerMessage::Raft(convert::message_from_raft(message)))
+        let mut message = convert::message_from_raft(message);
+        if let Some(snapshot) = &mut message.snapshot {
+            // Raft was given it without its summary. If the log has since been cut again, this message is lost.
+            *snapshot = Some(self.snapshot()).filter(|own| own.index == snapshot.index)?.clone();
+        }
+        self.promise(to, PeerMessage::Raft(message))
     }
 
     /// Addresses a promise, unless recovery forbids sending one to that replica. To Raft it is then a lost message.

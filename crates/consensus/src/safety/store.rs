@@ -204,7 +204,9 @@ impl Storage for Store {
         Ok(self.last)
     }
 
+    /// Only its place, as the rest would have to be copied. That is added as the message leaves.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
-        Ok(convert::snapshot_to_raft(self.snapshot.clone(), &self.members))
+        let LogSnapshot { index, term, .. } = self.snapshot;
+        Ok(convert::snapshot_to_raft(LogSnapshot { index, term, ..LogSnapshot::default() }, &self.members))
     }
 }

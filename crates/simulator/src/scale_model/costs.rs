@@ -22,6 +22,8 @@ pub struct Costs {
     /// And to each step of a final lane.
     pub step: Duration,
     share: f64,
+    /// To an interface, as a multiple of what a byte costs a part.
+    byte: u32,
     work: f64,
 }
 
@@ -39,6 +41,7 @@ impl Costs {
             pass: Duration::from_millis(plan.pass_ms.into()).mul_f64(share),
             step: micros(plan.step_us.into()).mul_f64(share),
             share,
+            byte: plan.kilobyte_ns / 500,
             work: share * f64::from(plan.work_percent) / 100.0,
         }
     }
@@ -49,7 +52,7 @@ impl Costs {
     }
 
     pub fn of_bytes_at_an_interface(&self, bytes: u64) -> Duration {
-        3 * self.of_bytes(bytes)
+        self.byte * self.of_bytes(bytes)
     }
 
     /// Does some work, and says how long it takes in the model.

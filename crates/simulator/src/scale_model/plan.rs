@@ -87,6 +87,9 @@ pub struct Plan {
     /// What a packet costs a machine's network thread, in microseconds.
     #[arg(long, default_value_t = 12)]
     pub packet_us: u16,
+    /// And what a kilobyte costs it, in steps of 500 nanoseconds. At 25,000 a machine's network carries 40 MB a second, both ways together.
+    #[arg(long, default_value_t = 1500)]
+    pub kilobyte_ns: u32,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }

@@ -66,6 +66,37 @@ pub enum PeerMessage {
         after: u64,
     },
     NewState(NewState),
+    Abridged(Abridged),
+    GetSummary(GetSummary),
+    Summary(SummaryPiece),
+}
+
+/// A message with a snapshot whose summary has been left out, for its receiver to fetch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Abridged {
+    /// Of the summary, in bytes.
+    pub length: usize,
+    pub carrier: Carrier,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Carrier {
+    Raft(RaftMessage),
+    NewState(NewState),
+}
+
+/// Asks for a piece of the summary of the snapshot at `index`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GetSummary {
+    pub index: u64,
+    pub offset: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SummaryPiece {
+    pub index: u64,
+    pub offset: usize,
+    pub bytes: Bytes,
 }
 
 /// How a replica is. Each tells the others many times a second.

@@ -193,7 +193,7 @@ pub struct Archive {
 impl Archive {
     pub fn new(layout: Layout, id: ArchiveId, machine: MachineId) -> Archive {
         Archive {
-            control: ControlClient::new(layout, id.index()),
+            control: ControlClient::new(layout, id.index()).with_detour(),
             checkpoint_store: CheckpointStore::new(layout, id),
             history_writer: HistoryWriter::new(layout, id),
             copies: None,
@@ -266,6 +266,7 @@ impl Part for Archive {
     type Done = Done;
 
     fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<Job>) {
+        self.control.overhear(now, from, &message);
         match message {
             Message::CheckpointPart(checkpoint_part) => self.checkpoint_store.put_part(checkpoint_part),
             Message::SyncCheckpoint(keep) => {

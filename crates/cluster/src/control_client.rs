@@ -7,13 +7,14 @@ use std::time::Duration;
 use quayside_wire::Time;
 use quayside_world::Tick;
 
+use crate::detour::Detour;
 use crate::protocol::address::{Group, ReplicaId};
 use crate::protocol::control::{ClusterState, Proposal};
 use crate::protocol::cue_sheet::CueSheet;
 use crate::protocol::message::{ControlUpdate, NotLeader, PullControl, Receipt};
 use crate::protocol::tick_events::TickEvents;
 use crate::timeouts::SEAL_EVENTS_AFTER;
-use crate::{Address, Layout, Outbox};
+use crate::{Address, Layout, Message, Outbox};
 
 /// The control group seals every tick, so a replica that is silent for two is passed over.
 const TICK_EVENTS_PATIENCE: Duration = Duration::from_millis(60);
@@ -32,6 +33,8 @@ pub struct ControlClient {
     layout: Layout,
     replica: ReplicaId,
     leader: ReplicaId,
+    /// If this part has anything to say to the leader.
+    detour: Option<Detour>,
     cluster_state: Option<Arc<ClusterState>>,
     /// If it is wanted.
     cues: Option<Arc<CueSheet>>,
@@ -56,6 +59,7 @@ impl ControlClient {
             layout,
             replica,
             leader: replica,
+            detour: None,
             cluster_state: None,
             cues: None,
             first: None,
@@ -78,6 +82,34 @@ impl ControlClient {
     /// Also follows the cue sheet.
     pub fn with_cues(self) -> ControlClient {
         ControlClient { cues: Some(Arc::default()), ..self }
+    }
+
+    /// Also keeps a way open to the leader. It must then be shown every message, with [`ControlClient::overhear`].
+    pub fn with_detour(self) -> ControlClient {
+        ControlClient { detour: Some(Detour::default()), ..self }
+    }
+
+    /// Notes who leads, and which replicas answer.
+    pub fn overhear(&mut self, now: Time, from: Address, message: &Message) {
+        let (Address::Log(Group::Control, from), Some(detour)) = (from, &mut self.detour) else { return };
+        match message {
+            Message::HailReply(reply) => {
+                self.leader = reply.leader.unwrap_or(self.leader);
+                // One that has no leader is not the leader.
+                reply.leader.inspect(|&leader| detour.hear(now, from, leader));
+            }
+            // So a gate, which asks that of every replica anyway, need not hail.
+            Message::LogPosition(it) if it.replica == from && from == self.leader => {
+                detour.hear(now, from, from)
+            }
+            Message::NotLeader(hint) => self.leader = hint.leader.unwrap_or(self.leader),
+            _ => {}
+        }
+    }
+
+    /// The follower that is to get a copy of whatever is sent to the leader alone, while that does not answer.
+    pub fn detour(&self) -> Option<Address> {
+        Some(Address::Log(Group::Control, self.detour.as_ref()?.way()?))
     }
 
     pub fn cues(&self) -> Option<&Arc<CueSheet>> {
@@ -167,6 +199,7 @@ impl ControlClient {
     /// Sends a proposal to whichever replica is believed to lead. Only the cluster state and the tick events tell
     /// whether it was taken.
     pub fn propose<Job>(&self, proposal: Proposal, out: &mut Outbox<Job>) {
+        self.detour().inspect(|&way| out.send(way, proposal.clone()));
         out.send(self.leader(), proposal);
     }
 
@@ -175,6 +208,10 @@ impl ControlClient {
     }
 
     pub fn wake<Job>(&mut self, now: Time, out: &mut Outbox<Job>) {
+        // Before the world has opened nothing is said to a leader.
+        if let Some(detour) = self.detour.as_mut().filter(|_| self.cluster_state.is_some()) {
+            detour.wake(now, self.layout, self.leader, out);
+        }
         match self.overdue {
             Some(overdue) if now < overdue => return,
             Some(_) => self.replica = self.layout.replica_after(self.replica),
@@ -202,7 +239,8 @@ impl ControlClient {
     }
 
     pub fn next_wake(&self) -> Time {
-        self.overdue.unwrap_or_default()
+        let hail = self.detour.as_ref().filter(|_| self.cluster_state.is_some()).map(Detour::next_wake);
+        self.overdue.unwrap_or_default().min(hail.unwrap_or(Time::NEVER))
     }
 
     fn pull(&self) -> PullControl {

@@ -247,21 +247,17 @@ const _: () = {
     );
 };
 
-// A leader that gates cannot hear (`crate::hails`).
+// A part that is cut off from the control group's leader (`crate::detour`).
 
-/// A gate hails a replica that has said nothing for this long after a call, then so often, and until so long after its last call.
-pub const HAIL_AFTER: Duration = Duration::from_millis(100);
+/// A part hails a leader that has answered nothing for this long, and then so often.
+pub const HAIL_AFTER: Duration = Duration::from_millis(150);
 pub const HAIL_EVERY: Duration = Duration::from_millis(50);
-pub const HAILED_FOR: Duration = Duration::from_secs(1);
-/// A replica forgets a gate's hails this long after the last.
-pub const HAIL_BELIEVED_FOR: Duration = Duration::from_millis(170);
-/// A gate that has gone on hailing for this long, though every hail was answered, cannot hear the replica.
-pub const DEAF_AFTER: Duration = Duration::from_millis(190);
+/// Replicas go on passing things on for this long after they were last asked to.
+pub const DETOUR_KEPT_FOR: Duration = Duration::from_millis(250);
 
 const _: () = {
-    assert!(outlasts(HAIL_BELIEVED_FOR, HAIL_EVERY, 2), "two lost hails would make a cut link seem sound");
-    assert!(outlasts(DEAF_AFTER, HAIL_EVERY, 2), "two lost answers would make a sound link seem cut");
-    assert!(micros(HAIL_AFTER) + micros(DEAF_AFTER) < micros(HAILED_FOR), "a cut would never be found");
+    assert!(outlasts(HAIL_AFTER, RENEW_BAN_LEASE_EVERY, 0), "every gate would hail a sound leader");
+    assert!(outlasts(DETOUR_KEPT_FOR, HAIL_EVERY, 2), "two lost hails would end a detour");
 };
 
 // Bans (`gate::sessions::ban_lease`).

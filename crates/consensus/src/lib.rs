@@ -15,7 +15,7 @@ mod space;
 use std::time::Duration;
 
 use catching_up::{Arrears, Download};
-use leadership::{Callers, Election, HoldOff, Judge, LagMeter, LeaderTerm, RoundTrips};
+use leadership::{Election, HoldOff, Judge, LagMeter, LeaderTerm, RoundTrips};
 use overlap::Overlap;
 use quayside_cluster::protocol::address::{Group, ReplicaId};
 use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
@@ -81,7 +81,6 @@ pub struct Consensus {
     lag: LagMeter,
     round_trips: RoundTrips,
     hold_off: HoldOff,
-    callers: Callers,
     arrears: Arrears,
     download: Option<Download>,
     pub space: Space,
@@ -114,7 +113,6 @@ impl Consensus {
             lag: LagMeter::default(),
             round_trips: RoundTrips::new(layout.replicas),
             hold_off: HoldOff::default(),
-            callers: Callers::default(),
             arrears: Arrears::new(layout.replicas),
             download: None,
             space: Space::default(),
@@ -313,7 +311,6 @@ impl Consensus {
 
     pub fn wake(&mut self, now: Time, out: &mut Outbox<impl From<Job>>) {
         let was_heartbeat_due = self.run_timers(now, out);
-        self.announce_election(now, out);
         if self.is_blank() {
             self.roll_call.ask(now, out);
         }

@@ -23,7 +23,7 @@ use std::io;
 use std::time::Duration;
 
 pub use control::{Confirmations, LeftOut, MOST_JOINS_IN_A_TICK, Memos, QueueLimits, Residents, Secret};
-use control::{Control, Shadow, TicketChecks};
+use control::{Control, Detours, Shadow, TicketChecks};
 pub use disk::{DisklessWorker, Done, Job};
 pub use genesis::{Genesis, Legacy, Remains};
 use held_replies::HeldReplies;
@@ -34,7 +34,7 @@ pub use memory_disk::MemoryDisk;
 use quayside_cluster::protocol::address::{Group, ReplicaId};
 use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::lineage::ClusterId;
-use quayside_cluster::protocol::message::{Detour, HailReply, LogEnd};
+use quayside_cluster::protocol::message::{Detour, LogEnd};
 use quayside_cluster::{Address, Event, Layout, Message, Outbox, Part};
 use quayside_consensus::{Consensus, Disk, DurableState, Holder, Store, ToApply};
 use quayside_wire::{TicketChecker, Time};
@@ -207,6 +207,8 @@ pub struct Replica {
     machine: Box<dyn Machine>,
     marks: MarkKeeper,
     replies: HeldReplies,
+    /// The control group's. A shard is sent nothing that concerns them.
+    detours: Detours,
     /// The term in which the state machine has been told that it leads.
     leading_term: Option<u64>,
     /// What is committed, and waits for a later turn. See [`Replica::hurry`] and [`Replica::settle`].
@@ -249,6 +251,7 @@ impl Replica {
             machine,
             marks,
             replies: HeldReplies::default(),
+            detours: Detours::default(),
             leading_term: None,
             unapplied: VecDeque::new(),
             machine_due: Time::default(),
@@ -404,25 +407,13 @@ impl Part for Replica {
     }
 
     fn handle(&mut self, now: Time, from: Address, message: Message, out: &mut Outbox<Job>) {
-        if matches!(
-            message,
-            Message::SessionRequest(_)
-                // A gate where nobody comes or goes calls its roll too seldom to show a broken link.
-                | Message::PullSanctions(_)
-                | Message::DirectorHeartbeat(_)
-        ) {
-            self.log.called_by(now, from);
-        }
+        let Some((from, message)) = self.detours.hear(now, (from, message), &self.log, out) else { return };
         match message {
             Message::PeerEnvelope(envelope) => {
                 if !self.log.is_trusted() {
                     self.set_mark(now);
                 }
                 self.log.hear(now, from, envelope)
-            }
-            Message::Hail(hail) => {
-                self.log.hailed_by(now, from, hail);
-                out.send(from, HailReply);
             }
             Message::Excuse(excuse) => self.log.excuse(excuse),
             Message::AskOpened(ask) => out.send(from, self.log.answer_roll_call(ask)),
@@ -435,6 +426,7 @@ impl Part for Replica {
                 let first = out.messages.len();
                 self.machine.handle(now, from, message, &self.log, out);
                 self.replies.hold(now, self.log.committed(), &*self.machine, first, out);
+                self.detours.pass_back(now, first, &self.log, out);
             }
         }
     }
@@ -481,6 +473,7 @@ impl Part for Replica {
     fn wake(&mut self, now: Time, out: &mut Outbox<Job>) {
         let first = out.messages.len();
         self.log.wake(now, out);
+        self.detours.announce_election(now, &self.log, out);
         if self.hurry(now, out) {
             self.replies.hold(now, self.log.committed(), &*self.machine, first, out);
             self.machine_due = now + AT_ONCE;
@@ -488,6 +481,7 @@ impl Part for Replica {
             self.work(now, first, out);
         }
         self.machine.sends(now, first, out);
+        self.detours.pass_back(now, first, &self.log, out);
         let marks_due = self.marks.save(now, &self.log, out);
         for job in &out.jobs {
             if let Job::Write(_) | Job::SaveMarks { .. } | Job::SaveTail { .. } = job {

@@ -9,12 +9,13 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use quayside_cluster::protocol::message::{Closing, Detour};
+use quayside_cluster::protocol::message::{Closing, Detour, MessageTag};
 use quayside_cluster::{Address, Layout, Message, Outbox};
 use quayside_host::Config;
 
 use crate::ask::Monitors;
 use crate::last_ticks::{LOOK_EVERY, LastTicks, Lookout, groups};
+use crate::mesh::frame::decode;
 use crate::monitor::Monitor;
 
 /// A log opens again by itself, as the others may have come back.
@@ -78,20 +79,24 @@ impl Stopping {
 
     /// Whether the part is to be given it. To its sender, a request that is held back has been lost on the way.
     pub fn lets_through(&mut self, message: &Message) -> bool {
-        match message {
+        let is_a_request = match message {
             Message::Closing(_) => {
                 self.heard = Some(Instant::now());
-                false
+                return false;
             }
             Message::Submit(_)
             | Message::Detour(Detour::Inputs(..))
             | Message::SessionRequest(_)
-            | Message::CallAttempt(_) => {
-                self.heard.take_if(|then| then.elapsed() > CLOSED_FOR);
-                self.heard.is_none()
+            | Message::CallAttempt(_) => true,
+            Message::Relayed(it) => {
+                matches!(decode(&it.message), Ok(MessageTag::SessionRequest | MessageTag::CallAttempt))
             }
-            _ => true,
+            _ => false,
+        };
+        if is_a_request {
+            self.heard.take_if(|then| then.elapsed() > CLOSED_FOR);
         }
+        !is_a_request || self.heard.is_none()
     }
 }
 

@@ -14,7 +14,7 @@ fn main() {
         |nth, default| std::env::args().nth(nth).map_or(default, |it| it.parse().expect("a number"));
     let (seeds, megabytes, away, after) = (argument(1, 1), argument(2, 40), argument(3, 15), argument(4, 10));
     println!(
-        "| Seed | Second | Late ticks | Accepted | Answers: p99 | In a view: p99 | Replicas' MB | Upsets |"
+        "| Seed | Second | Late ticks | Accepted | Answers: p99 | In a view: p99 | MB: between replicas; of inputs; of all | Upsets |"
     );
     for seed in 1..=seeds {
         let plan = Plan {
@@ -31,13 +31,25 @@ fn main() {
         };
         let mut model = Model::open(&plan);
         let row = |second: &str, report: Report| {
+            if std::env::var("KINDS").is_ok() {
+                println!(
+                    "{:?}",
+                    Vec::from_iter(report.sent.iter().filter(|it| it.1.bytes > 200000).map(|it| (
+                        it.0,
+                        it.1.messages,
+                        it.1.bytes / 1000
+                    )))
+                );
+            }
             println!(
-                "| {seed} | {second} | {} | {:.2}% | {} | {} | {:.1} | {:?} |",
+                "| {seed} | {second} | {} | {:.2}% | {} | {} | {:.1}; {:.1}; {:.1} | {:?} |",
                 report.late_ticks(),
                 100.0 * report.accepted as f64 / report.answered.max(1) as f64,
                 report.answers.at(99).as_millis(),
                 report.shown.at(99).as_millis(),
-                report.sent["PeerEnvelope"].bytes as f64 / 1e6 / report.span.as_secs_f64(),
+                report.sent["PeerEnvelope"].bytes as f64 / 1e6,
+                report.sent["Inputs"].bytes as f64 / 1e6,
+                report.all_sent().bytes as f64 / 1e6,
                 report.upsets,
             )
         };

@@ -10,7 +10,7 @@ use std::time::Duration;
 use quayside_cluster::protocol::address::ReplicaId;
 use quayside_cluster::protocol::message::Fitness;
 use quayside_cluster::timeouts::{FIRST_CAMPAIGNS_AFTER, LEASE, RAFT_HEARTBEAT_EVERY};
-use quayside_cluster::{Address, Event, Outbox};
+use quayside_cluster::{Event, Outbox};
 use quayside_wire::Time;
 use quayside_world::Tick;
 
@@ -61,8 +61,6 @@ pub struct PeerReplica {
     pub append_sent: Time,
     /// When we last sent it a snapshot.
     pub snapshot_sent: Time,
-    /// Its latest list of callers, and when that came.
-    pub callers: (Time, Vec<Address>),
 }
 
 /// The state of this replica's election timer, and what it knows of the others.
@@ -89,8 +87,6 @@ pub struct Election {
     pub is_overloaded: bool,
     pub transfer_began: Time,
     pub transfer_patience: Duration,
-    /// The leader that has handed over to this replica, with its term, until another has led.
-    pub handed_by: Option<(ReplicaId, u64)>,
     /// The last tick that this replica could seal, by what it has heard from the other groups.
     pub may_seal: Tick,
     heartbeats: u64,
@@ -109,7 +105,6 @@ impl Election {
         Election {
             preferred_leader,
             given_back: 0,
-            handed_by: None,
             last_leader: None,
             last_term: 0,
             heard_leader: Time::default(),
@@ -197,7 +192,6 @@ impl Consensus {
             if self.election.heartbeats.is_multiple_of(HEARTBEATS_BETWEEN_STATUSES) || self.is_suspect() {
                 self.tell_status(now);
             }
-            self.callers.forget_old(now);
             self.watch_for_death(now);
             out.events.extend(self.judge(now));
             self.lead(now);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::ReplicaId;
 use quayside_cluster::protocol::message::{
-    Fitness, Hail, LogEnd, NewState, PeerEnvelope, PeerMessage, RaftKind, RaftMessage, ReplicaStatus,
+    Fitness, LogEnd, NewState, PeerEnvelope, PeerMessage, RaftKind, RaftMessage, ReplicaStatus,
 };
 use quayside_wire::Time;
 
@@ -53,15 +53,6 @@ impl Consensus {
         }
     }
 
-    /// Notes that a gate or a director has sent this replica something that is meant for the leader.
-    pub fn called_by(&mut self, now: Time, caller: Address) {
-        self.callers.hear(now, caller);
-    }
-
-    pub fn hailed_by(&mut self, now: Time, caller: Address, hail: Hail) {
-        self.callers.hear_hail(now, caller, hail.silent_since);
-    }
-
     /// Processes the messages that were delayed, unless their sender or this replica has restarted meanwhile.
     pub(super) fn end_hold_off(&mut self, now: Time) {
         for (from, envelope) in self.hold_off.lift(now) {
@@ -84,7 +75,6 @@ impl Consensus {
             PeerMessage::Status(status) => {
                 (peer.fitness, peer.recovered) = (Some(status.fitness), status.recovery_report.recovered)
             }
-            PeerMessage::Callers(callers) => peer.callers = (now, callers.clone()),
             PeerMessage::Raft(answer)
                 if Some(answer.term) == term_led && self.arrears.hides(from, answer) =>
             {
@@ -95,13 +85,6 @@ impl Consensus {
                 let (ballot, led) = ((self.raft.term(), self.raft.vote()), self.term_led());
                 self.raft.receive(from, envelope);
                 self.note_step(now, from, term, ballot, led.is_some());
-                match kind {
-                    RaftKind::TimeoutNow => self.election.handed_by = Some((from, term)),
-                    RaftKind::Heartbeat | RaftKind::Append => {
-                        _ = self.election.handed_by.take_if(|(_, handed)| term > *handed)
-                    }
-                    _ => {}
-                }
                 if kind == RaftKind::PreVote {
                     self.hear_pre_vote(now, from, term, LogEnd { term: log_term, index });
                 }
@@ -117,7 +100,6 @@ impl Consensus {
             lag: self.offered_lag(now),
             last_sync: self.lag.last_sync(),
             may_seal: self.election.may_seal,
-            missed_callers: self.callers.was_cut_off(now),
             misses: self.missed(),
             gives_up: self.long_absent(),
             is_nearly_full: self.space.is_nearly_full(),
@@ -130,10 +112,6 @@ impl Consensus {
     pub(super) fn tell_status(&mut self, now: Time) {
         let status = self.status(now);
         self.raft.others().for_each(|other| self.raft.send(other, status.clone()));
-        let callers = self.callers.calling(now);
-        if let Some(leader) = self.leader().filter(|&leader| leader != self.me && !callers.is_empty()) {
-            self.raft.send(leader, PeerMessage::Callers(callers));
-        }
     }
 
     pub(crate) fn wants(&self, now: Time, from: ReplicaId, message: &RaftMessage) -> bool {
@@ -172,9 +150,7 @@ impl Consensus {
         let (raft, election) = (&self.raft, &mut self.election);
         let leads = raft.role() == RaftRole::Leader;
         if raft.leader() == Some(from) && term == raft.term() {
-            // One that has had to give way for being cut off would be no better than a slow leader.
-            let excused = if self.callers.was_cut_off(now) { Duration::MAX } else { USUAL_QUEUE };
-            let trails = self.round_trips.leader_trails_by(now, from).saturating_sub(excused);
+            let trails = self.round_trips.leader_trails_by(now, from).saturating_sub(USUAL_QUEUE);
             election.hear_leader(now, from, term, trails);
         } else if leads && !led {
             election.note_leader(now, self.me, raft.term());

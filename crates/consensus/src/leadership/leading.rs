@@ -2,13 +2,11 @@
 
 use std::time::Duration;
 
-use quayside_cluster::Outbox;
-use quayside_cluster::protocol::address::{Group, ReplicaId};
+use quayside_cluster::protocol::address::ReplicaId;
 use quayside_cluster::timeouts::{QUORUM_PATIENCE, RAFT_HEARTBEAT_EVERY};
 use quayside_wire::Time;
 
 use crate::Consensus;
-use crate::Job;
 
 /// Nothing can be proposed during a transfer, so it is soon given up.
 const TRANSFER_PATIENCE: Duration = Duration::from_millis(40);
@@ -72,15 +70,6 @@ impl Consensus {
         {
             self.election.heartbeat_sent = now;
             self.raft.send_heartbeats();
-        }
-    }
-
-    /// Tells those who would call a leader that this replica has just been elected, so that they need not find out by asking.
-    /// A shard's callers send everything to every replica.
-    pub(crate) fn announce_election(&mut self, now: Time, out: &mut Outbox<impl From<Job>>) {
-        let is_asked_for = self.group == Group::Control && self.term_led().is_some();
-        if is_asked_for && !std::mem::replace(&mut self.leader_term.is_announced, true) {
-            self.callers.calling(now).into_iter().for_each(|caller| out.send(caller, self.not_leader()));
         }
     }
 

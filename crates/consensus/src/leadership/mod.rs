@@ -1,7 +1,6 @@
 //! Who leads, and when that changes. Nothing here can make the log wrong: it only chooses when to call the methods of
 //! [`RaftNode`](super::safety::RaftNode), and delays or drops messages as a network might.
 
-mod callers;
 mod election;
 mod eviction;
 mod hearing;
@@ -13,7 +12,6 @@ mod round_trips;
 mod transfer;
 mod verdicts;
 
-pub use callers::Callers;
 pub use election::Election;
 pub use hold_off::HoldOff;
 pub use lag::LagMeter;

@@ -25,16 +25,6 @@ const NEWS_PATIENCE: Duration = Duration::from_millis(300);
 /// How long a leader may be much slower than a follower. A stall may have hit the followers too, and they report it
 /// only in their next statuses.
 const PACE_PATIENCE: Duration = Duration::from_millis(120);
-/// A follower's list of callers counts for this long, in which it sends two.
-const CALLERS_HOLD: Duration = Duration::from_millis(110);
-/// How long a leader may miss one of its followers' callers. It is well beyond the time for which one message keeps a
-/// caller on a list, so that one lost message is not taken for a broken link.
-const CALLERS_PATIENCE: Duration = Duration::from_millis(400);
-/// The same if only a follower that lags hears them. On a machine that loses packets it alone hears the gate beside it, for as
-/// long as a link takes to be dialled again, and to lead from there would make every player late. What outlasts that is a cut.
-const LAGGARDS_CALLERS_PATIENCE: Duration = Duration::from_millis(1_200);
-/// A leader that has missed nobody for this long has shown that it was worth giving it the lead.
-const SERVED_AFTER: Duration = Duration::from_secs(2);
 
 /// Since when a condition has been true at every heartbeat.
 #[derive(Debug, Default)]
@@ -51,14 +41,7 @@ impl Streak {
 /// What a leader has observed in its present term.
 #[derive(Debug, Default)]
 pub struct LeaderTerm {
-    pub(super) is_announced: bool,
     out_of_touch: Streak,
-    missing_callers: Streak,
-    /// Whether or not a follower that hears them could take over.
-    missing_any: Streak,
-    hearing_callers: Streak,
-    /// It has at some time heard every caller for [`SERVED_AFTER`].
-    has_served: bool,
     outpaced: Streak,
     preferred_is_well: Streak,
     /// When it last proposed a seal that a tick was waiting for, and whether that was since the last heartbeat.
@@ -98,15 +81,10 @@ impl Consensus {
     /// The follower that should lead instead of this replica, if one should. Asked in every heartbeat.
     pub(super) fn successor(&mut self, now: Time) -> Option<ReplicaId> {
         let best_follower = self.best_follower(now, |_| true);
-        let better_called = self.follower_with_unheard_callers(now);
-        let needed = [
-            self.follower_with_later_news(now),
-            better_called.filter(|&other| self.hears_all(other)),
-            best_follower.filter(|_| self.raft.is_disk_failing()),
-        ];
+        let needed =
+            [self.follower_with_later_news(now), best_follower.filter(|_| self.raft.is_disk_failing())];
         let relief = best_follower.filter(|_| self.offered_lag(now).is_none());
-        let wanted =
-            [better_called, relief, self.much_quicker_follower(now), self.proven_preferred_leader(now)];
+        let wanted = [relief, self.much_quicker_follower(now), self.proven_preferred_leader(now)];
         // A transfer that can wait is made just after a seal. The successor then has most of a tick to take over, and
         // gates have as long to send again what was dropped.
         let has_time = std::mem::take(&mut self.leader_term.just_sealed)
@@ -127,44 +105,13 @@ impl Consensus {
         successor.filter(|_| is_sure)
     }
 
-    /// A follower that is being called by a gate or a director whom this replica does not hear. One that has itself
-    /// lately missed a caller will do only if this cut is a new one, or this replica was not given the lead for such a cut.
-    /// Otherwise the lead would go round and round.
-    fn follower_with_unheard_callers(&mut self, now: Time) -> Option<ReplicaId> {
-        let misses_any = self.raft.others().any(|other| self.misses_callers_of(now, other));
-        self.leader_term.has_served |=
-            self.leader_term.hearing_callers.extend(now, !misses_any) > SERVED_AFTER;
-        let is_lasting = self.leader_term.missing_any.extend(now, misses_any) > LAGGARDS_CALLERS_PATIENCE;
-        let predecessor = self.election.handed_by.and_then(|(it, _)| self.election.peers[it.index()].fitness);
-        let is_new_cut = self.leader_term.has_served || !predecessor.is_some_and(|it| it.missed_callers);
-        let successor = self.best_follower(now, |other| {
-            let may_try_again = is_new_cut && self.hears_other_groups(other);
-            self.misses_callers_of(now, other)
-                && (is_lasting || !self.is_a_laggard(other))
-                && (self.hears_all(other) || may_try_again)
-        });
-        // One that lags can take over only now and then.
-        let is_sure = self.leader_term.missing_callers.extend(now, successor.is_some()) > CALLERS_PATIENCE;
-        successor.filter(|_| is_sure || is_lasting).inspect(|_| self.callers.note_cut_off(now))
-    }
-
-    /// Whether this leader is about to hand over to a follower that hears a caller whom it does not.
-    pub fn is_giving_way(&self, now: Time) -> bool {
-        self.leader_term.missing_callers.0.is_some_and(|since| now < since + 2 * CALLERS_PATIENCE)
-    }
-
-    fn misses_callers_of(&self, now: Time, other: ReplicaId) -> bool {
-        let (told, callers) = &self.election.peers[other.index()].callers;
-        now.since(*told) < CALLERS_HOLD && self.callers.misses_any(callers)
-    }
-
     /// A follower with much less lag, unless there has been a recent election. If leading is itself what slows a
     /// replica, the lead would otherwise go round and round.
     fn much_quicker_follower(&mut self, now: Time) -> Option<ReplicaId> {
         let is_outpaced = self.raft.others().any(|other| self.is_far_slower_than(other));
         let is_sure = self.leader_term.outpaced.extend(now, is_outpaced) > PACE_PATIENCE;
         let successor =
-            self.best_follower(now, |other| self.is_far_slower_than(other) && self.hears_all(other));
+            self.best_follower(now, |other| self.is_far_slower_than(other) && self.hears_other_groups(other));
         successor.filter(|_| is_sure && self.election.is_settled(now))
     }
 
@@ -173,7 +120,7 @@ impl Consensus {
         let keeps_up =
             self.lag_of(preferred_leader).is_some_and(|lag| lag < SLOW_LAG.max(self.lag.lag_at_worst() * 2));
         let is_well = keeps_up
-            && self.hears_all(preferred_leader)
+            && self.hears_other_groups(preferred_leader)
             && self.has_answered(now, preferred_leader, QUORUM_PATIENCE);
         let probation = RETURN_LEAD_AFTER * 4u32.pow(self.election.given_back.min(MOST_BACKOFFS));
         let is_proven = self.leader_term.preferred_is_well.extend(now, is_well) > probation;
@@ -183,13 +130,7 @@ impl Consensus {
     /// The best of the followers that could take over at once, and for which `fit` is true.
     fn best_follower(&self, now: Time, fit: impl Fn(ReplicaId) -> bool) -> Option<ReplicaId> {
         let successors = self.raft.others().filter(|&other| self.could_take_over(now, other) && fit(other));
-        successors.min_by_key(|&other| (!self.hears_all(other), self.lag_of(other)))
-    }
-
-    /// Whether that replica's links to the other groups, the gates and the directors work, as far as is known.
-    fn hears_all(&self, other: ReplicaId) -> bool {
-        self.hears_other_groups(other)
-            && self.election.peers[other.index()].fitness.is_some_and(|it| !it.missed_callers)
+        successors.min_by_key(|&other| (!self.hears_other_groups(other), self.lag_of(other)))
     }
 
     fn hears_other_groups(&self, other: ReplicaId) -> bool {

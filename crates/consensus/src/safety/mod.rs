@@ -274,7 +274,7 @@ impl RaftNode {
             PeerMessage::Acknowledged(held) => _ = self.acknowledged.hear(from, held),
             PeerMessage::GetState { after } => self.give_state(from, after),
             PeerMessage::NewState(state) if self.recovery.may_copy(from) => self.take_state(state),
-            PeerMessage::NewState(_) | PeerMessage::Callers(_) => {}
+            PeerMessage::NewState(_) => {}
             PeerMessage::Abridged(_) | PeerMessage::GetSummary(_) | PeerMessage::Summary(_) => {}
         }
     }

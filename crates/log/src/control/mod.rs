@@ -7,6 +7,7 @@ mod body_ids;
 mod call_queue;
 mod calls;
 mod confirmations;
+mod detours;
 mod directory;
 #[cfg(test)]
 mod door;
@@ -51,6 +52,7 @@ use std::sync::Arc;
 
 use archive_marks::ArchiveMarks;
 pub use confirmations::Confirmations;
+pub use detours::Detours;
 use editions::VenueSent;
 use leader_state::LeaderState;
 pub use memos::Memos;
@@ -494,7 +496,7 @@ impl Machine for Control {
         if !self.has_room_for(now, &message, log) {
             return;
         }
-        self.door_watch.overhear(now, &message);
+        self.door_watch.overhear(now, from, &message);
         match (message, &mut self.leader_state) {
             (Message::Receipt(receipt), _) => self.receipts.hear(from, receipt, &self.state, log),
             (Message::ArchivedReceipts(theirs), _) => {

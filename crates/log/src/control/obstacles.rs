@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use quayside_cluster::Message;
 use quayside_cluster::protocol::calls::Obstacle;
+use quayside_cluster::{Address, Message};
 use quayside_wire::Time;
 
 use super::areas::Areas;
@@ -28,9 +28,11 @@ pub struct DoorWatch {
 }
 
 impl DoorWatch {
-    pub fn overhear(&mut self, now: Time, message: &Message) {
+    pub fn overhear(&mut self, now: Time, from: Address, message: &Message) {
         match message {
-            Message::PullSanctions(_) => self.gate = now,
+            Message::PullSanctions(_) | Message::Hail(_) if matches!(from, Address::Gate(_)) => {
+                self.gate = now
+            }
             Message::SessionRequest(request) if request.crowded => self.overloaded_gate = now,
             _ => {}
         }

@@ -7,6 +7,7 @@ mod ceilings;
 mod conspiracies;
 mod copies;
 mod crowd;
+mod detours;
 mod faults;
 mod forgetting;
 mod full_disks;

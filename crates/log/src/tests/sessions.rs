@@ -4,14 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_cluster::protocol::address::{DirectorId, GateId, Group};
-use quayside_cluster::protocol::calls::{Action, Call, PullSanctions};
+use quayside_cluster::protocol::calls::{Action, Call};
 use quayside_cluster::protocol::control::Proposal;
 use quayside_cluster::protocol::cue_sheet::PerformersCue;
 use quayside_cluster::protocol::ids::{Epoch, SessionKey};
 use quayside_cluster::protocol::message::{
     Admitted, AskEndings, AskPeople, Findings, JoinRequest, Places, SessionEnd, SessionRequest, WaitRequest,
 };
-use quayside_cluster::timeouts::RENEW_BAN_LEASE_EVERY;
 use quayside_cluster::{Address, Message};
 use quayside_wire::{
     Answer, Area, CueDraft, NO_BODY, Numbering, PlayerId, Profile, Refusal, SessionId, Ticket, TicketIssuer,
@@ -543,38 +542,6 @@ fn a_dead_sessions_hello_does_not_replace_its_successor_while_the_log_is_behind_
         // Even now a tick is sealed 100 ms after it begins.
         rig.join_again(dead, &ticket, hello - ms(1));
         assert_eq!(rig.resume(living), Ok(()), "{changes_leader}");
-    }
-}
-
-/// Only the leader reads a gate's roll, and tells it of sessions that have ended.
-#[test]
-fn a_leader_that_cannot_hear_a_gate_hands_over_though_nobody_comes_or_goes_there() {
-    let (mut rig, _) = quiet_venue(9);
-    rig.run_for(seconds(3));
-    let (leader, others) = (rig.leader(Group::Control), rig.followers(Group::Control));
-    for _ in 0..20 {
-        let pull = PullSanctions { heard: 0, asked: rig.now, pass_on: false };
-        rig.arrive(others.iter().map(|&to| (Address::Gate(GateId(7)), to, pull.into())).collect());
-        rig.run_for(RENEW_BAN_LEASE_EVERY);
-    }
-    assert_ne!(rig.leader(Group::Control), leader);
-}
-
-#[test]
-fn each_leader_that_cannot_hear_a_gate_hands_over_in_turn_however_often_one_link_is_cut() {
-    let (mut rig, _) = quiet_venue(9);
-    for cut in 1..=5 {
-        rig.run_for(seconds(3));
-        let (leader, others) = (rig.leader(Group::Control), rig.followers(Group::Control));
-        for _ in 0..20 {
-            let pull = PullSanctions { heard: 0, asked: rig.now, pass_on: false };
-            rig.arrive(others.iter().map(|&to| (Address::Gate(GateId(7)), to, pull.into())).collect());
-            rig.run_for(RENEW_BAN_LEASE_EVERY);
-        }
-        assert!(
-            rig.leader(Group::Control).is_some_and(|it| Some(it) != leader),
-            "the leader stayed at cut {cut}"
-        );
     }
 }
 

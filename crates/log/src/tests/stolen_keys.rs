@@ -8,8 +8,9 @@ use quayside_cluster::protocol::calls::PullSanctions;
 use quayside_cluster::protocol::control::Proposal;
 use quayside_cluster::protocol::finality::{Checkpoint, LotHashes};
 use quayside_cluster::protocol::history::Head;
+use quayside_cluster::protocol::ids::SessionKey;
 use quayside_cluster::protocol::message::{Confirmation, Fingerprint, Hail, SessionRequest, Subject, Submit};
-use quayside_wire::Time;
+use quayside_wire::{PlayerId, SessionId};
 use quayside_world::{Digest, InputNumber, Venue};
 
 use super::SHARD;
@@ -40,21 +41,33 @@ fn a_flood_of_questions_about_the_lease_is_not_passed_on_to_other_replicas() {
 
 /// It calls every replica, and says that it cannot hear whichever leads.
 #[test]
-fn a_gate_that_claims_to_hear_no_leader_moves_the_lead_only_a_few_times_a_minute() {
+fn a_gate_that_claims_to_hear_no_leader_moves_no_lead() {
     let mut rig = running();
-    let began = rig.now;
+    let (began, elections) = (rig.now, rig.elections.len());
     while rig.now < began + Duration::from_secs(100) {
-        let hail = |leader| (THIEF, leader, Hail { silent_since: Time(1) }.into());
-        rig.arrive(Vec::from_iter(rig.leader(Group::Control).map(hail)));
+        rig.witness.tell_all(THIEF, Group::Control, Hail { is_cut_off: true }.into());
         rig.witness.tell_all(THIEF, Group::Control, SessionRequest::default().into());
         rig.run_for(Duration::from_millis(50));
     }
-    let moves = rig
-        .elections
-        .iter()
-        .filter(|&&(at, who)| at > began && matches!(who, Address::Log(Group::Control, _)));
-    let moves = moves.count();
-    assert!((1..=6).contains(&moves), "the lead moved {moves} times");
+    assert_eq!(rig.elections.len(), elections);
+}
+
+#[test]
+fn a_follower_passes_on_only_a_megabyte_of_a_gates_flood() {
+    let messages_sent = |requests| {
+        let mut rig = running();
+        let nobody = SessionKey { player: PlayerId(u64::MAX), id: SessionId(u64::MAX) };
+        let (follower, request) = (
+            rig.followers(Group::Control)[0],
+            SessionRequest { hung_up: vec![nobody; 5000], ..SessionRequest::default() },
+        );
+        rig.arrive(vec![(THIEF, follower, Hail { is_cut_off: true }.into())]);
+        rig.arrive(vec![(THIEF, follower, request.into()); requests]);
+        let before = rig.messages_sent();
+        rig.run_for(Duration::from_micros(100));
+        rig.messages_sent() - before
+    };
+    assert_eq!(messages_sent(100) - messages_sent(0), 10);
 }
 
 /// Three directors and three archives, none of which has proposed anything.

@@ -3,7 +3,7 @@
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::DirectorId;
 
-use super::gates::{assert_none_late, control, groups_of_three, ms, shard, shows, story, sum};
+use super::gates::{assert_none_late, control, gate, groups_of_three, ms, shard, shows, story, sum};
 use crate::{Harm, Script};
 
 /// The log has a majority throughout, and every tick is final in time.
@@ -49,5 +49,37 @@ fn calls_are_answered_when_no_director_hears_the_control_leader() {
     let blows = [0, 1, 2].map(|id| (Harm::DeafTo(control(0)), Address::Director(DirectorId(id)), 500, 9000));
     for show in shows(0..2, |seed| Script { steward: true, ..groups_of_three(story(seed, &blows)) }) {
         assert!(show.bans > 10, "only {} bans were made", show.bans);
+    }
+}
+
+/// No choice of leader serves them all. The links are cut one way, the other way, and both ways, from before the first join.
+#[test]
+fn all_get_in_and_calls_are_answered_though_each_control_replica_is_cut_from_another_gate_and_director() {
+    for (cuts_calls, cuts_replies) in [(true, false), (false, true), (true, true)] {
+        let cut = |(nth, caller): (u8, Address)| {
+            let calls = cuts_calls.then_some((Harm::DeafTo(caller), control(nth), 500, 9500));
+            calls.into_iter().chain(cuts_replies.then_some((Harm::DeafTo(control(nth)), caller, 500, 9500)))
+        };
+        let callers =
+            (0..3).flat_map(|nth| [(nth, gate(nth.into())), (nth, Address::Director(DirectorId(nth)))]);
+        let blows = Vec::from_iter(callers.flat_map(cut));
+        let script = |seed| Script {
+            gates: 3,
+            players: 12,
+            steward: seed % 2 == 1,
+            length: ms(10_000),
+            ..groups_of_three(story(seed, &blows))
+        };
+        for (show, seed) in shows(0..4, script).into_iter().zip(0..) {
+            let case = format!("{cuts_calls}, {cuts_replies}, seed {seed}");
+            let moves = show.log_successions.iter().filter(|(at, _)| *at > ms(1000)).count();
+            assert_eq!((show.resumes, show.late_ticks, moves), (0, 0, 0), "{case}");
+            assert!(show.joins >= 12, "{case}: only {} got in", show.joins);
+            // A steward bans some of the players, who then get no more ticks.
+            match script(seed).steward {
+                true => assert!(show.bans > 10, "{case}: only {} bans were made", show.bans),
+                false => assert_eq!(show.received.skipped, 0, "{case}"),
+            }
+        }
     }
 }

@@ -124,7 +124,7 @@ fn a_leader_that_is_cut_off_from_the_other_groups_gives_way_within_two_seconds()
 }
 
 #[test]
-fn a_leader_that_is_cut_off_only_from_gates_or_directors_gives_way_once() {
+fn a_leader_that_is_cut_off_only_from_gates_or_directors_is_reached_through_a_follower() {
     let calm = shows_of(seconds(30), FaultProfile::SingleFaults, &[]);
     let shard = Group::Shard(ShardId(0));
     let cuts =
@@ -135,9 +135,7 @@ fn a_leader_that_is_cut_off_only_from_gates_or_directors_gives_way_once() {
         for ((seed, show), (_, calm)) in
             shows_of(seconds(30), FaultProfile::SingleFaults, &[cut]).iter().zip(&calm)
         {
-            // A shard's followers pass everything on instead.
-            let elections = calm.elections + u64::from(group != shard);
-            assert_eq!((show.elections, show.late_ticks), (elections, 0), "seed {seed}, {cut:?}");
+            assert_eq!((show.elections, show.late_ticks), (calm.elections, 0), "seed {seed}, {cut:?}");
             // Under a second's inputs, of thirty.
             assert!(show.refused < calm.refused + calm.accepted / 30, "seed {seed}, {cut:?}: {show:#?}");
         }

@@ -7,7 +7,7 @@ use quayside_wire::Time;
 use quayside_world::{BodyId, InputNumber, Tick};
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::address::{Address, ReplicaId};
+use crate::protocol::address::ReplicaId;
 pub use crate::protocol::entry::LogEnd;
 use crate::protocol::entry::{Entry, LogSnapshot};
 use crate::protocol::ids::Epoch;
@@ -57,8 +57,6 @@ pub struct Incarnation {
 pub enum PeerMessage {
     Status(ReplicaStatus),
     Raft(RaftMessage),
-    /// A follower to its leader, with each status: the gates and directors that have just called it.
-    Callers(Vec<Address>),
     /// A follower to the others: in this term it has synced its leader's log up to this index.
     Acknowledged(LogEnd),
     /// A replica that is catching up, and has no leader, to a witness: send me your log from after this index.
@@ -173,8 +171,6 @@ pub struct Fitness {
     pub last_sync: Duration,
     /// The last tick that it could seal, by what it has heard from the other groups.
     pub may_seal: Tick,
-    /// It lately led, and did not hear gates or directors that a follower did.
-    pub missed_callers: bool,
     /// The replica that it takes for dead, or has excused, and would evict.
     pub misses: Option<ReplicaId>,
     /// The one of five that it would give up for dead.

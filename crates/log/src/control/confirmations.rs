@@ -17,10 +17,12 @@ use quayside_wire::Time;
 const DEAD_AFTER: Duration = Duration::from_secs(5);
 /// A longer pause between two questions counts only as this, so that a few lost messages cannot pass for a death.
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// A leader asks for this long itself, whatever its predecessor has told it.
+const ASKED_AFRESH_FOR: Duration = Duration::from_millis(150);
 /// Of one proposer. The oldest stays, for a confirmer that is behind.
 const MOST_HELD: usize = 4;
 
-/// Only a leader has one. Proposers repeat themselves, so its successor needs nothing of it.
+/// Only a leader has one. Proposers repeat themselves, so its successor needs only the [silences](super::notes).
 #[derive(Debug, Default)]
 pub struct Confirmations {
     /// By proposer, oldest first.
@@ -39,6 +41,8 @@ struct Claim {
 struct Silence {
     lasted: Duration,
     last_asked: Time,
+    /// This leader has yet to ask.
+    is_inherited: bool,
 }
 
 impl Confirmations {
@@ -99,13 +103,26 @@ impl Confirmations {
         confirmed
     }
 
+    /// Of those that have left more than one question unanswered.
+    pub fn silences(&self, now: Time) -> Vec<(Address, Duration)> {
+        let goes_on = |it: &Silence| !it.lasted.is_zero() && now.since(it.last_asked) < DEAD_AFTER;
+        self.unanswered.iter().filter(|it| goes_on(it.1)).map(|(&part, it)| (part, it.lasted)).collect()
+    }
+
+    pub fn inherit(&mut self, now: Time, silences: &[(Address, Duration)]) {
+        for &(part, lasted) in silences {
+            let lasted = lasted.min(DEAD_AFTER - ASKED_AFRESH_FOR);
+            self.unanswered.insert(part, Silence { lasted, last_asked: now, is_inherited: true });
+        }
+    }
+
     /// Returns for how long this part has been asked in vain.
     fn note_question(&mut self, now: Time, peer: Address) -> Duration {
         // It may have come back while nobody was asking.
         let earlier = self.unanswered.get(&peer).filter(|it| now.since(it.last_asked) < DEAD_AFTER);
-        let lasted =
-            earlier.map_or(Duration::ZERO, |it| it.lasted + now.since(it.last_asked).min(LONGEST_PAUSE));
-        self.unanswered.insert(peer, Silence { lasted, last_asked: now });
+        let pause = |it: &Silence| now.since(it.last_asked).min(LONGEST_PAUSE) * u32::from(!it.is_inherited);
+        let lasted = earlier.map_or(Duration::ZERO, |it| it.lasted + pause(it));
+        self.unanswered.insert(peer, Silence { lasted, last_asked: now, is_inherited: false });
         lasted
     }
 }

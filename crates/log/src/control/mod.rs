@@ -20,6 +20,7 @@ mod joins;
 mod known_keys;
 mod leader_state;
 mod memos;
+mod notes;
 mod obstacles;
 mod pace;
 mod presence;
@@ -56,6 +57,7 @@ pub use detours::Detours;
 use editions::VenueSent;
 use leader_state::LeaderState;
 pub use memos::Memos;
+use notes::Notes;
 use obstacles::DoorWatch;
 use quayside_cluster::protocol::address::{GateId, Group};
 use quayside_cluster::protocol::calls::{AskPosition, LeaderTime, LogPosition};
@@ -124,6 +126,7 @@ pub struct Control {
     archive_marks: ArchiveMarks,
     an_archive_has_loaded: bool,
     leader_state: Option<LeaderState>,
+    notes: Notes,
     pace: SealTimer,
     /// The latest that a leading director has told of.
     last_final: Tick,
@@ -164,6 +167,7 @@ impl Control {
             archive_marks: ArchiveMarks::default(),
             an_archive_has_loaded: false,
             leader_state: None,
+            notes: Notes::default(),
             last_final: Tick::OPENING,
             complained: None,
             next_waiting: Time::default(),
@@ -490,6 +494,7 @@ impl Machine for Control {
 
     fn set_leading(&mut self, leads: bool, _: &mut Outbox<Job>) {
         self.leader_state = leads.then(LeaderState::default);
+        self.notes.are_taken_up = false;
     }
 
     fn handle(&mut self, now: Time, from: Address, message: Message, log: &Consensus, out: &mut Outbox<Job>) {
@@ -533,6 +538,11 @@ impl Machine for Control {
             }
             (Message::AskRegister(ask), _) if log.is_trusted() => {
                 self.registers.tell(now, from, ask).into_iter().for_each(|it| out.send(from, it))
+            }
+            (Message::LeadersNotes(notes), None)
+                if log.leader().is_some_and(|it| from == Address::Log(Group::Control, it)) =>
+            {
+                self.notes.hear(now, notes)
             }
             (Message::Progress(progress), _) => {
                 if let Address::Log(Group::Shard(shard), _) = from {
@@ -618,6 +628,9 @@ impl Machine for Control {
             out.note(Event::Lineage(cluster_state.lineage.into()));
         }
         self.shadow.wake(out);
+        if let Some(leader_state) = &mut self.leader_state {
+            self.notes.wake(now, leader_state, (&self.state, &self.settings), out);
+        }
         self.weigh_receipts(now, log, out);
         self.pace.ceiling = if self.awaits_its_opening() { self.state.sealed } else { self.ceiling().0 };
         log.may_seal(self.pace.limit().unwrap_or(Tick::OPENING));

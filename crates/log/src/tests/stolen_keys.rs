@@ -173,6 +173,48 @@ fn the_last_director_that_is_left_has_its_checkpoints_logged_after_five_seconds(
     );
 }
 
+/// Each leader is deposed for a stall. It takes the word as well of one that has waited on earlier leaders, and never sooner.
+#[test]
+fn the_last_director_or_archive_is_believed_after_five_seconds_though_no_leader_lasts_so_long() {
+    for (is_director, term_s) in [(true, 1), (true, 3), (false, 1), (false, 3)] {
+        let mut rig = with_three_of_each();
+        let (tick, began, elections) = (rig.last_seal(Group::Control), rig.now, rig.elections.len());
+        let (from, proposal) = match is_director {
+            true => (Address::Director(DirectorId(1)), checkpoint_of(&rig, true, Digest(1)).0),
+            false => (Address::Archive(ArchiveId(1)), Proposal::Archived(tick, Head::default())),
+        };
+        while ![rig.witness.cluster_state()].iter().any(|it| it.kept.tick.max(it.archived) == tick) {
+            assert!(rig.now.since(began) < Duration::from_secs(9), "its word was never taken");
+            rig.depose_the_control_leader();
+            insist(&mut rig, from, &proposal, &[], term_s);
+        }
+        assert!(rig.now.since(began) > Duration::from_secs(5) && rig.elections.len() >= elections + 2);
+    }
+}
+
+/// The successor has not been told that the other director is back.
+#[test]
+fn a_new_leader_asks_for_a_second_word_itself_whatever_it_has_inherited() {
+    let mut rig = with_three_of_each();
+    let [thief, honest] = [0, 1].map(|id| Address::Director(DirectorId(id)));
+    let (truth, _) = checkpoint_of(&rig, true, Digest(7));
+    insist(&mut rig, thief, &truth, &[], 7);
+    rig.depose_the_control_leader();
+    let ((lie, _), (_, honest_word)) =
+        (checkpoint_of(&rig, true, Digest(8)), checkpoint_of(&rig, true, Digest(9)));
+    insist(&mut rig, thief, &lie, &[(honest, honest_word)], 2);
+    assert_eq!(rig.witness.cluster_state().kept.digest, Digest(7));
+}
+
+impl Rig {
+    fn depose_the_control_leader(&mut self) {
+        let leader = self.leader(Group::Control).expect("it has one");
+        self.node(leader).paused = true;
+        self.run_until("another led", |rig| rig.leader(Group::Control).is_some_and(|it| it != leader));
+        self.node(leader).paused = false;
+    }
+}
+
 /// An open bug: see `journal/what-a-stolen-key-can-still-do.md`.
 #[test]
 #[should_panic(expected = "the thief's input took effect")]

@@ -266,6 +266,15 @@ pub struct StartsOnDisk {
     pub starts: u64,
 }
 
+/// The control group's leader to its followers, while it is waiting to give up on someone.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LeadersNotes {
+    /// Directors and archives, each with how long it has been asked in vain for a second word.
+    pub silences: Vec<(crate::Address, Duration)>,
+    /// Those at the head of the queue who have fallen silent, each with when they are to be passed over.
+    pub unheard: Vec<(quayside_wire::PlayerId, Time)>,
+}
+
 /// The control group's leader to every replica of a shard, until the shard's leader has answered.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inquiry {

@@ -34,6 +34,8 @@ const ASK_EVERY: Duration = Duration::from_secs(3);
 const GRACE: Duration = Duration::from_secs(6);
 /// From a call to being ready, with a gate lost on the way. Nobody is missed for as long after an outage, as clients have backed off.
 const READY_WITHIN: Duration = Duration::from_secs(15);
+/// One who is called says hello several times in this long.
+const CALLED_HEARD_WITHIN: Duration = Duration::from_millis(700);
 /// How long one who is missed keeps their turn, and the longest that anyone is told to stay away.
 const KEPT_FOR: Duration = Duration::from_secs(300);
 /// Half of the second within which no order is promised. A place is not logged anew for less.
@@ -130,6 +132,8 @@ pub struct Queue {
     /// Those who have been let in after a wait, and the seconds that it took. Both fade.
     pace: (f64, f64),
     contacts: BTreeMap<PlayerId, Contact>,
+    /// When its predecessor would have missed those whom neither has heard lately.
+    inherited: BTreeMap<PlayerId, Time>,
     /// The first who has waited, and is not let in with this tick.
     barrier: Option<Turn>,
     /// The same in each line.
@@ -155,6 +159,7 @@ impl Queue {
         // No tick is sealed while the venue waits.
         let (now, player) = (self.now.max(asked), asker.0.player);
         let entry = list.get(player)?;
+        self.inherited.remove(&player);
         // A new leader has yet to learn how much room there is.
         if self.now < self.awake_since + ROOM_KNOWN_AFTER {
             return Some(has_partner);
@@ -495,18 +500,45 @@ impl Queue {
         self.next_swept = entries.next().map_or(0, |(player, _)| player.0);
     }
 
-    fn miss_if_overdue(&mut self, player: PlayerId, entry: QueueEntry) -> bool {
+    /// When they are missed, unless they are heard before.
+    fn deadline(&self, player: PlayerId, entry: QueueEntry) -> Time {
         let deadline = match (self.contacts.get(&player), entry.whereabouts) {
-            (_, Whereabouts::MissedAt(_)) => return false,
+            (_, Whereabouts::MissedAt(_)) => Time::NEVER,
             (Some(contact), _) => (contact.due + GRACE).min(contact.ready_by.unwrap_or(Time::NEVER)),
             (None, Whereabouts::DueBack(due)) => due + GRACE,
             (None, Whereabouts::Connected) => Time(0),
         };
-        let is_overdue = self.now > deadline && self.may_miss() && !self.changes.contains_key(&player);
+        let patience = match self.inherited.get(&player) {
+            Some(&inherited) => inherited.max(self.awake_since + CALLED_HEARD_WITHIN),
+            None => self.awake_since + ASK_EVERY + GRACE,
+        };
+        deadline.max(patience).max(self.outage_ended + READY_WITHIN)
+    }
+
+    fn miss_if_overdue(&mut self, player: PlayerId, entry: QueueEntry) -> bool {
+        let is_overdue = self.now > self.deadline(player, entry) && !self.changes.contains_key(&player);
         if is_overdue {
             self.miss(player, entry);
         }
         is_overdue
+    }
+
+    /// Those who may be keeping others waiting and have not been heard when they should, each with their deadline.
+    pub fn unheard(&self, list: &Waitlist) -> Vec<(PlayerId, Time)> {
+        if self.lead.is_none() {
+            return self.inherited.iter().map(|(&player, &deadline)| (player, deadline)).collect();
+        }
+        let first = list.waiting().iter().take(self.at_the_door(list).min(LOOKED_AT));
+        let is_unheard = |player: &PlayerId| {
+            self.contacts.get(player).is_none_or(|it| self.now > it.due + CALLED_HEARD_WITHIN)
+        };
+        let unheard =
+            first.chain(self.line_barriers.values().copied()).map(|(.., player)| player).filter(is_unheard);
+        unheard.filter_map(|player| Some((player, self.deadline(player, list.get(player)?)))).collect()
+    }
+
+    pub fn inherit(&mut self, unheard: &[(PlayerId, Time)]) {
+        self.inherited.extend(unheard.iter().copied());
     }
 
     /// Whether everyone has had time to reach this leader.

@@ -223,3 +223,20 @@ fn only_one_whose_place_would_be_beyond_the_longest_is_turned_away() {
     line.run(25.0);
     assert_eq!((line.list.waiting().len(), is_turned_away(&mut line, 0)), (0, false));
 }
+
+#[test]
+fn one_who_has_vanished_is_passed_over_and_nobody_else_though_no_leader_lasts_over_a_few_seconds() {
+    for term_s in [1.5, 3.0, 8.0] {
+        let mut line = Line::of(30);
+        line.told.remove(&0);
+        line.free = 5;
+        let began = line.now;
+        while line.entered.len() < 5 {
+            assert!(line.now.since(began) < Duration::from_secs(20), "nobody got in");
+            let unheard = std::mem::take(&mut line.queue).unheard(&line.list);
+            line.queue.inherit(&unheard);
+            line.run(term_s);
+        }
+        assert_eq!(line.entered, [1, 2, 3, 4, 5], "{term_s}");
+    }
+}

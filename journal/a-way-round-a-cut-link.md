@@ -1,4 +1,4 @@
-# A way round a cut link, for a shard
+# A way round a cut link
 
 ## The problem
 
@@ -43,3 +43,26 @@ With each of three replicas cut from another of three gates for 5 s, one way, th
 
 - A link that is slow, and not cut, is not gone round. The leader still hears the gate, only late.
 - A gate that can reach only a follower which is itself cut from the leader would need two hops.
+
+## The control group
+
+Gates, directors and archives send some things to its leader alone, and proposals have no answer. So the followers have nothing to pass on, and the caller has to find out.
+
+**What was built** (`cluster::detour`, `log::control::detours`). A caller hails a leader that has answered it nothing for 150 ms. A gate never needs to while its link is sound, as it asks every replica about bans ten times a second.
+After two hails in vain it also hails one follower, as cut off, and copies to that one what it sends the leader. The follower passes those on, and the leader copies its replies back the same way, after their mark.
+The hail itself goes through to the leader and back, so a follower is kept only while the whole way works. The leader's first direct answer ends it. A follower passes on 1 MB a second for a gate at most.
+
+| Other options, none built | Why not |
+|---|---|
+| Every call goes to every replica, and followers always pass it on | Three times the plans and rolls at a sound leader |
+| A follower passes on whatever it is sent for the leader | Rolls, calls and repeated joins already go to all, so the same |
+| The leader compares lists of callers, as a shard's does | It finds only one direction, and callers would still have to be told to copy |
+| The caller takes the follower that answers for its leader | It would stay with it after the cut, and after any election |
+
+**Two mistakes, found by reading the first draft.** The leader answered a hail that had been passed on directly as well. If only the way to the leader is cut, that answer arrives, and ends the detour. And a gate's questions about bans were passed on, with the same effect.
+
+**Deleted:** the lists of callers, their minute's memory, four of the rules for a hand-over, and the hails to shards and followers. No gate can now cause an election.
+
+**Cost.** Each director and archive hails the leader under seven times a second, where the leading director hailed every replica as often. A cut is found after 250 ms at most, and each follower that is tried in vain adds 100. Moving the lead took 700.
+
+**Tests.** `all_get_in_and_calls_are_answered_though_each_control_replica_is_cut_from_another_gate_and_director`, and `log::tests::detours`. `a_call_is_answered_through_a_follower_that_lags_and_moves_no_lead` is the case that [was left open](bugs/bug-the-lead-went-to-a-lossy-machine.md).

@@ -14,3 +14,5 @@
 - The followers voted their slow leader out, and the lead went round: 8 elections in 12 s in the simulator. A replica that has itself given way for a cut no longer holds a leader's round trip against it.
 
 The other follower cannot know that it is cut off until it has led, so the lead moves three times. A follower that is over eight entries behind still cannot take over.
+
+**Since then** the lead does not move for a caller at all. A follower [passes calls on](../a-way-round-a-cut-link.md#the-control-group), however far behind it is.

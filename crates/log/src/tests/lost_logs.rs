@@ -293,7 +293,10 @@ fn a_shard_says_so_if_the_power_fails_as_a_lane_hears_of_a_seal_and_all_of_its_d
         let mut rig = Rig::small(seed).with_players(8);
         rig.witness.chatter = 0.0;
         rig.run_for(ms(100 + 3 * seed));
-        let (victims, before) = (Vec::from_iter(rig.layout.replicas_of(SHARD)), rig.last_seal(SHARD));
+        let victims = Vec::from_iter(rig.layout.replicas_of(SHARD));
+        // A seal that is already on a disk, though not yet committed, would not be lost.
+        let entries = victims.iter().flat_map(|it| rig.nodes[it].disk.entries());
+        let before = entries.map(|it| crate::shard::Batch::of(it).sealed).max().expect("it has sealed");
         rig.assert_a_fresh_loss_shows(&victims, |rig| rig.witness.lanes[0].sealed() > before);
     });
 }

@@ -31,16 +31,6 @@ fn main() {
         };
         let mut model = Model::open(&plan);
         let row = |second: &str, report: Report| {
-            if std::env::var("KINDS").is_ok() {
-                println!(
-                    "{:?}",
-                    Vec::from_iter(report.sent.iter().filter(|it| it.1.bytes > 200000).map(|it| (
-                        it.0,
-                        it.1.messages,
-                        it.1.bytes / 1000
-                    )))
-                );
-            }
             println!(
                 "| {seed} | {second} | {} | {:.2}% | {} | {} | {:.1}; {:.1}; {:.1} | {:?} |",
                 report.late_ticks(),

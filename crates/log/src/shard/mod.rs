@@ -24,6 +24,7 @@ mod succession;
 mod tests;
 mod uncommitted;
 mod unscheduled;
+mod vetting;
 mod waits;
 
 use std::time::Duration;
@@ -60,6 +61,7 @@ pub use state::Summary;
 pub use succession::{Answered, ShardRemains};
 use uncommitted::Uncommitted;
 use unscheduled::Timetable;
+use vetting::Vetting;
 use waits::Waits;
 
 /// Inputs are proposed this often in a tick, the last time with the seal. So a seal finds the disks idle
@@ -105,6 +107,7 @@ pub struct Shard {
     previews: Previews,
     liveness: Liveness,
     waits: Waits,
+    vetting: Vetting,
     control: ControlClient,
     control_sealed: Tick,
     /// The latest body that is known to have joined. No account is opened for a later one that a gate names, since
@@ -136,6 +139,7 @@ impl Shard {
             previews: Previews::default(),
             liveness: Liveness::default(),
             waits: Waits::default(),
+            vetting: Vetting::default(),
             control: ControlClient::new(layout, id.index() + replica.index()),
             control_sealed: Tick::OPENING,
             last_body: BodyId(0),
@@ -451,7 +455,8 @@ impl Shard {
             }
             let waited = self.waits.take(now, due.since(uncommitted.sealed) as u32);
             uncommitted.propose(now, due, waited, |batch| {
-                assert_eq!(self.state.flaw_in(batch), None, "an entry was not proposed");
+                let index = log.applied_and_last().1 + 1;
+                self.vetting.admit(index, batch, &self.state).expect("an entry was not proposed");
                 log.propose(encode(batch))
             });
             self.last_batch = now;
@@ -551,7 +556,7 @@ impl Machine for Shard {
 
     fn set_leading(&mut self, leads: bool, _: &mut Outbox<Job>) {
         self.uncommitted = leads.then(|| Uncommitted::new(self.layout.shards, &self.state));
-        (self.waits, self.next_progress) = Default::default();
+        (self.waits, self.vetting, self.next_progress) = Default::default();
     }
 
     fn handle(&mut self, now: Time, from: Address, message: Message, log: &Consensus, out: &mut Outbox<Job>) {

@@ -241,31 +241,8 @@ impl ShardState {
         self.recent.around(self.sealed.next(), Tick(u64::MAX)).filter(|&(tick, _)| tick > self.sealed)
     }
 
-    /// What is wrong with a batch that a leader is about to propose. To apply such a one would end every replica, and again at
-    /// each start.
-    pub fn flaw_in(&self, batch: &Batch) -> Option<&'static str> {
-        let is_answered = |account: Option<&Account>, number| {
-            account
-                .and_then(|it| it.answer_window.answer(number))
-                .is_some_and(|it| it != Answer::TooOldToTell)
-        };
-        for (tick, inputs) in &batch.accepted {
-            if *tick <= self.sealed {
-                return Some("an input is accepted for a sealed tick");
-            }
-            for input in inputs.iter() {
-                let account = self.account(input.body);
-                if account.map_or_else(|| self.closed.contains(input.body), |it| it.closed) {
-                    return Some("an input is accepted for a body that has left");
-                } else if !input.is_lapse() && is_answered(account, input.number) {
-                    return Some("an input is answered twice");
-                }
-            }
-        }
-        let mut refused = batch.refused.iter();
-        refused
-            .any(|&(body, number, _)| is_answered(self.account(body), number))
-            .then_some("an input is answered twice")
+    pub fn has_closed(&self, body: BodyId) -> bool {
+        self.closed.contains(body)
     }
 
     /// The answer that the log has for this input.

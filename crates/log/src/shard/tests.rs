@@ -637,22 +637,6 @@ fn a_second_word_for_one_tick_is_refused_also_by_the_next_leader() {
     assert_eq!(search.refused(), [2, 4, 5]);
 }
 
-#[test]
-fn a_leader_finds_the_flaw_in_a_batch_that_would_end_every_replica() {
-    let mut search = Search::new(0);
-    search.send(2, 1, 20, Intent::default());
-    assert!(search.refused().is_empty());
-    let state = &search.replicas[search.leader].0.state;
-    let is_flawed = |tick, number| {
-        let input = Input { body: BodyId(2), number: InputNumber(number), intent: Intent::default() };
-        state.flaw_in(&Batch { accepted: vec![(tick, vec![input].into())], ..Batch::default() }).is_some()
-    };
-    assert_eq!(
-        [is_flawed(Tick(21), 2), is_flawed(Tick(21), 1), is_flawed(state.sealed, 2)],
-        [false, true, true]
-    );
-}
-
 /// Neither a switch nor the start of an outage makes the shard any older.
 #[test]
 fn a_player_who_acts_in_every_frame_has_every_answer_after_a_switch_and_then_an_outage() {

@@ -36,7 +36,10 @@ fn main() {
 fn row(show: &Show, seed: u64) -> String {
     let (mut trial, mut cues) = (Trial::new(show.scene(seed), show.nodes), show.cues(seed));
     (trial.price, trial.pair_price) = PRICES;
+    trial.workers = 3;
     let joining = trial.run(shows::JOINING_S + 2, &mut cues);
+    // As `quayside check` has it.
+    trial.least_fit = (trial.lots.len() / trial.lots.len().div_ceil(3_000).max(4)).max(1_500);
     let figures = trial.run(MEASURED_S, &mut cues);
     format!(
         "| {} | {} | {:.1} | {:.1} | {} | {:.0} | {:.0} | {}, {} | {} | {:.0}, {:.0} | {:.2} | {:.2} |",

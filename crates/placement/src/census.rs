@@ -26,9 +26,10 @@ pub struct Person {
     pub velocity: [i16; 2],
     /// Once the handoffs under way are done.
     pub lot: LotId,
-    /// What it takes of its owner's time in a tick, in nanoseconds.
-    pub price: u32,
-    /// The same, without what only differs from one owner or moment to the next. Cuts go by this.
+    /// What it takes in a tick of the time of each of its owner's `workers`, in nanoseconds.
+    pub load: u32,
+    pub workers: u32,
+    /// What it takes of them all, without what only differs from one owner or moment to the next. Cuts go by this.
     pub steady_price: u32,
 }
 
@@ -59,7 +60,7 @@ impl<'a> Census<'a> {
 
     /// The time that all of the crowd takes.
     pub fn time(&self) -> Duration {
-        Duration::from_nanos(self.people.iter().map(|person| u64::from(person.price)).sum())
+        Duration::from_nanos(self.people.iter().map(|person| u64::from(person.load)).sum())
     }
 
     fn add(&mut self, survey: &'a Survey, steadying: f32) {
@@ -73,7 +74,8 @@ impl<'a> Census<'a> {
                 place: survey.place(sighting),
                 velocity,
                 lot: survey.lot,
-                price,
+                load: price / survey.believed_workers(),
+                workers: survey.believed_workers(),
                 steady_price,
             });
             if (island as usize) < survey.sightings.len() {

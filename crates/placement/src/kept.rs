@@ -19,7 +19,7 @@ pub struct Kept {
 impl Kept {
     /// Everyone on their own.
     pub fn new(people: &[Person], heaviest: Duration) -> Kept {
-        let nanos = people.iter().map(|person| person.price.into()).collect();
+        let nanos = people.iter().map(|person| person.load.into()).collect();
         Kept { groups: Groups::new(people.len()), nanos, heaviest }
     }
 

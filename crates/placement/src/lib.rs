@@ -8,15 +8,15 @@
 #[cfg(test)]
 extern crate self as quayside_placement;
 
-mod approaching;
 mod census;
+mod courses;
 mod kept;
 mod overstay;
 mod placement_units;
 mod planner;
+mod reach;
 mod sizing;
 mod survey;
-mod swallowed;
 #[cfg(test)]
 mod tests;
 mod throngs;

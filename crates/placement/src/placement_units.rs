@@ -1,4 +1,4 @@
-//! What the cutter must keep together: each island that fits a node, with the bodies that are approaching it.
+//! What the cutter must keep together: each island that fits a node, with the bodies that are within its reach.
 
 use std::time::Duration;
 
@@ -49,7 +49,7 @@ impl PlacementUnits {
 pub fn islands_that_fit(census: &mut Census, budget: u32, heaviest: Duration) -> Kept {
     let (mut kept, mut nanos) = (Kept::new(&census.people, heaviest), vec![0; census.people.len()]);
     for (index, person) in (0..).zip(&census.people) {
-        nanos[census.islands.root(index) as usize] += u64::from(person.price);
+        nanos[census.islands.root(index) as usize] += u64::from(person.load);
     }
     for index in 0..census.people.len() as u32 {
         let (root, size) = (census.islands.root(index), census.islands.size(index));
@@ -77,7 +77,7 @@ impl Totals {
     fn count(&mut self, person: &Person, sizing: Sizing) {
         self.sum = [self.sum[0] + i64::from(person.place.x), self.sum[1] + i64::from(person.place.y)];
         self.bodies += 1;
-        self.weight += sizing.weight(person.steady_price);
+        self.weight += sizing.weight(person.steady_price, person.workers);
         if self.lead == 0 {
             self.lot = person.lot;
         }

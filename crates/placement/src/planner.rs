@@ -8,11 +8,12 @@ use quayside_cluster::protocol::message::Survey;
 use quayside_cluster::protocol::tick_events::{Handoff, TickEvents};
 use quayside_world::{Bounds, Cutter, Headcount, PlacementUnit};
 
+use super::Sizing;
 use super::census::Census;
+use super::courses::Courses;
 use super::placement_units::{PlacementUnits, islands_that_fit};
-use super::swallowed::LatelyWhole;
+use super::reach::{reaches, spread};
 use super::throngs::Throngs;
-use super::{Sizing, approaching};
 use crate::overstay::Overstay;
 
 /// All the ground that any venue can have.
@@ -44,7 +45,6 @@ pub struct PlanInput {
 #[derive(Debug, Default)]
 pub struct Planner {
     cutter: Cutter,
-    lately_whole: LatelyWhole,
     throngs: Throngs,
     overstay: Overstay,
 }
@@ -83,11 +83,12 @@ impl Planner {
 
     fn placement_units(&mut self, census: &mut Census, plan_input: &PlanInput) -> PlacementUnits {
         let &PlanInput { sizing, fits, lots, .. } = plan_input;
-        let (budget, heaviest) = (fits as u32, Sizing::heaviest(census.time(), lots));
-        let mut kept = islands_that_fit(census, sizing.largest_island(fits) as u32, heaviest);
-        self.lately_whole.keep_together(census, budget, &mut kept);
-        self.throngs.keep_together(census, budget, sizing.largest_throng(fits) as u32, &mut kept);
-        PlacementUnits::of(census, approaching::gather(&census.people, kept, budget * 3 / 2), sizing)
+        let (budget, most) = (sizing.largest_island(fits) as u32, sizing.largest_group(fits) as u32);
+        let mut kept = islands_that_fit(census, budget, Sizing::heaviest(census.time(), lots));
+        let reaches = reaches(census.people.len(), &mut kept);
+        self.throngs.keep_together(census, budget, most, &mut kept);
+        spread(&Courses::of(&census.people), &reaches, most, &mut kept);
+        PlacementUnits::of(census, kept, sizing)
     }
 
     /// To the cutter nothing weighs more than a share, so it would as soon move a throng as those around it. Where it has, the

@@ -11,7 +11,7 @@ use quayside_cluster::protocol::message::Survey;
 use quayside_cluster::timeouts::{HEAVIEST_LOT_TIME, LOT_TIME};
 use quayside_world::{TICKS_PER_SECOND, Tick};
 
-use super::survey::prices;
+use super::survey::{dearest_island, prices};
 
 /// However little time they take. The work between a seal and its report grows with the bodies, and the whole venue waits for it.
 const LARGEST_LOT: usize = 5_000;
@@ -50,9 +50,12 @@ impl Sizing {
         bodies * MOST_SMALLER as usize > 2 * self.largest_lot
     }
 
-    /// What a body that takes so many nanoseconds counts for when the crowd is shared out.
-    pub(crate) fn weight(self, price: u32) -> u32 {
+    /// What a body that takes so many nanoseconds counts for when the crowd is shared out. A dear crowd is cut into lots of 3,000,
+    /// and smaller only once it takes the time of all of their owners' `workers`, as each further cut divides islands.
+    pub(crate) fn weight(self, price: u32, workers: u32) -> u32 {
         let weight = u64::from(price) * self.full_lot() as u64 / LOT_TIME.as_nanos() as u64;
+        let of_small_lot = (self.full_lot() / self.largest_lot.min(SMALL_LOT_OF)) as u64;
+        let weight = weight.min(of_small_lot).max(weight / u64::from(workers));
         weight.clamp(LEAST_WEIGHT.into(), (LEAST_WEIGHT * MOST_SMALLER).into()) as u32
     }
 
@@ -66,9 +69,9 @@ impl Sizing {
         fits.max(self.largest_lot.min(SMALL_LOT_OF))
     }
 
-    /// The most bodies of a [throng](super::throngs) that one node is given.
-    pub(crate) fn largest_throng(self, fits: usize) -> usize {
-        (fits * 3 / 2).max(3 * self.largest_lot.min(SMALL_LOT_OF / 2))
+    /// The most bodies that are kept together on one node, however little time they take.
+    pub(crate) fn largest_group(self, fits: usize) -> usize {
+        (fits.max(self.largest_lot) * 3 / 2).max(3 * self.largest_lot.min(SMALL_LOT_OF / 2))
     }
 
     /// The weight of a lot that takes all of its time.
@@ -131,7 +134,7 @@ impl Sizer {
             survey.price = Some(self.prices.get(&survey.lot).copied().unwrap_or(usual));
             let (mut ends, mut of_ends) = (0, 0);
             for (price, pairs) in prices(survey) {
-                let each = self.sizing.weight(price);
+                let each = self.sizing.weight(price, survey.believed_workers());
                 (bodies, weight) = (bodies + 1, weight + each as usize);
                 (ends, of_ends) = (ends + u64::from(pairs), of_ends + u64::from(pairs) * u64::from(each));
             }
@@ -139,7 +142,10 @@ impl Sizer {
         }
         let tick = surveys.first().map_or(Tick::OPENING, |survey| survey.tick);
         let is_too_heavy = |survey: &Survey| {
-            self.sizing.is_worth_cutting(survey.sightings.len()) && survey.time() > HEAVIEST_LOT_TIME
+            self.sizing.is_worth_cutting(survey.sightings.len())
+                && survey.time() > HEAVIEST_LOT_TIME * survey.believed_workers()
+                // No other lot can take a part of an island that fits, and the planner cuts one that does not.
+                && dearest_island(survey) < survey.time() * 2 / 3
         };
         let uneven = surveys.iter().any(is_too_heavy).then_some(surveys.len());
         self.follow(tick, if weight > bodies * LEAST_WEIGHT as usize { weight } else { 0 }, uneven);

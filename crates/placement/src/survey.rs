@@ -1,5 +1,7 @@
 //! Says where the islands of one lot are.
 
+use std::time::Duration;
+
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::message::{Contact, Sighting, Survey};
 use quayside_world::{Axis, Body, Bounds, Groups, Place, TICKS_PER_SECOND, Tick, Touch, UNITS_PER_METRE};
@@ -57,6 +59,15 @@ pub(crate) fn prices(survey: &Survey) -> impl Iterator<Item = (u32, u32)> {
     let each =
         survey.price.unwrap_or_default().as_nanos() as f32 * survey.sightings.len() as f32 / work as f32;
     pairs.map(move |pairs| ((each * (ALONE + pairs) as f32) as u32, pairs))
+}
+
+/// The most time that the bodies of any one island take in this lot.
+pub(crate) fn dearest_island(survey: &Survey) -> Duration {
+    let mut nanos = vec![0; survey.sightings.len()];
+    for (sighting, (price, _)) in survey.sightings.iter().zip(prices(survey)) {
+        nanos.get_mut(sighting.island as usize).into_iter().for_each(|sum| *sum += u64::from(price));
+    }
+    Duration::from_nanos(nanos.into_iter().max().unwrap_or(0))
 }
 
 /// For each survey, what its prices are multiplied by to bring them towards the median lot's, for the same pairs.

@@ -12,8 +12,10 @@ use super::kept::Kept;
 const SQUARE: i32 = units(2.0);
 /// A square is thick if it and the eight around it hold so many, which is 2.5 to the square metre.
 const THICK: u32 = 90;
-/// Smaller islands are kept whole by [those who approach them](super::approaching).
+/// Smaller islands are kept whole by their [reach](super::reach).
 const LARGE_ISLAND: u32 = 20;
+/// A throng with fewer of its bodies in large islands is a giant island with a fringe, and is cut.
+const AT_STAKE_ONE_IN: u32 = 10;
 const REMEMBERED_TICKS: u64 = 2 * TICKS_PER_SECOND;
 /// For this long after one has taken too long, a throng must take a quarter less. So none is gathered and cut by turns.
 const WARY_TICKS: u64 = 10 * TICKS_PER_SECOND;
@@ -33,11 +35,11 @@ struct Square {
     bodies: u32,
     /// One of them.
     first: u32,
-    has_large_island: bool,
+    in_large_islands: u32,
 }
 
 impl Throngs {
-    /// `kept` groups the islands that are kept whole. Joins each throng that has a large one, unless that makes a group of
+    /// `kept` groups the islands that are kept whole. Joins each throng that has enough in large ones, unless that makes a group of
     /// more than `most` bodies, or takes too long.
     pub fn keep_together(&mut self, census: &mut Census, budget: u32, most: u32, kept: &mut Kept) {
         self.note_large_islands(census, budget);
@@ -53,7 +55,7 @@ impl Throngs {
             });
             let square = &mut squares[nth];
             square.bodies += 1;
-            square.has_large_island |= self.in_large_island.contains_key(&person.body);
+            square.in_large_islands += u32::from(self.in_large_island.contains_key(&person.body));
             throngs.join(square.first, index);
         }
         for square @ &Square { at: [x, y], .. } in &squares {
@@ -69,9 +71,10 @@ impl Throngs {
         let is_wary =
             (self.too_heavy_at).is_some_and(|at| at <= census.tick && census.tick.since(at) < WARY_TICKS);
         let heaviest = if is_wary { kept.heaviest * 3 / 4 } else { kept.heaviest };
-        for square in squares.iter().filter(|square| square.has_large_island) {
-            let root = throngs.root(square.first);
-            let is_small = throngs.size(root) <= most;
+        let mut at_stake = vec![0; census.people.len()];
+        squares.iter().for_each(|it| at_stake[throngs.root(it.first) as usize] += it.in_large_islands);
+        for (root, at_stake) in (0..).zip(at_stake).filter(|&(_, at_stake)| at_stake > 0) {
+            let is_small = throngs.size(root) <= most.min(at_stake * AT_STAKE_ONE_IN);
             is_kept[root as usize] = is_small && throngs.time(root) <= heaviest;
             if is_small && !is_kept[root as usize] {
                 self.too_heavy_at = Some(census.tick);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use quayside_cluster::Address;
+use quayside_cluster::timeouts::MOST_PASS_WORKERS;
 use quayside_director::Director;
 use quayside_host::files::{Files, OwnFolder, is_out_of_space};
 use quayside_host::priority::Priority;
@@ -13,6 +14,7 @@ use quayside_host::{Launch, misuse};
 use quayside_placement::{Planner, Sizing};
 use quayside_sim::{Rollback, Sim};
 
+use crate::drive::{Driven, WorkerThreads};
 use crate::{Shell, drive};
 
 const LOOK_AT_THE_FOLDER_EVERY: Duration = Duration::from_millis(250);
@@ -43,7 +45,12 @@ pub fn run(launch: Launch) -> anyhow::Result<()> {
         Address::Log(group, replica) => crate::log::run(shell, group, replica),
 
         Address::Sim(id) => {
-            drive(shell, Sim::new(layout, id, machine).in_zone(zone), Rollback::default(), Priority::Players)
+            // One processor is left to the final lanes.
+            let processors = std::thread::available_parallelism().map_or(1, usize::from);
+            let (count, mut workers) = ((processors - 1).clamp(1, MOST_PASS_WORKERS), WorkerThreads::new());
+            (0..count).try_for_each(|_| workers.add(&shell, Rollback::default(), Priority::Players))?;
+            let sim = Sim::new(layout, id, machine).in_zone(zone).with_workers(count);
+            Driven::post(shell, sim, workers)?.serve().map(Driven::close)
         }
 
         Address::Director(id) => {

@@ -93,7 +93,15 @@ mod tests {
 
     fn prediction(frame: Tick) -> Prediction {
         let event = Event::Sealed { tick: frame };
-        Prediction { lot: LotId(0), frame, bodies: Vec::new(), event, ticks: 9, used: Duration::ZERO }
+        Prediction {
+            lot: LotId(0),
+            strip: crate::Strip::WHOLE,
+            frame,
+            bodies: Vec::new(),
+            event,
+            ticks: 9,
+            used: Duration::ZERO,
+        }
     }
 
     /// The frames that a deputy sends, if the owner's word comes so long after each of its passes.

@@ -345,7 +345,7 @@ impl FinalLane {
             let price = pass.map(|pass| pass + context.step_price.each().unwrap_or_default());
             context.out.send(
                 Address::Director(context.cluster_state.director),
-                Survey { elevations, stragglers, price, ..survey },
+                Survey { elevations, stragglers, price, workers: context.workers, ..survey },
             );
         }
         let mut moved = Moved { own: crowd.bodies[..crowd.own].to_vec(), rim: crowd.bodies[rim].to_vec() };

@@ -15,6 +15,7 @@ mod publish;
 mod rollback;
 mod rulings;
 mod strain;
+mod strips;
 #[cfg(test)]
 mod tests;
 
@@ -47,6 +48,8 @@ use quayside_cluster::{Address, Event, Layout, Message, Outbox, Part};
 use self::provisional::Pace;
 use self::rulings::Rulings;
 use self::strain::Strain;
+use self::strips::Crew;
+pub use self::strips::Strip;
 
 /// Enough spares stay awake to give every lot a new lane, and this many more. The rest are dormant.
 const MORE_AWAKE: usize = 16;
@@ -78,9 +81,9 @@ pub struct Sim {
     solver: Solver,
     /// The version of the cluster state that the lanes were last matched to.
     matched_version: u64,
-    /// The lot whose pass the worker has, or had last.
+    /// The lot whose pass the workers have, or had last.
     last_pass: LotId,
-    is_passing: bool,
+    crew: Crew,
     /// The frame of each lot's last pass. A lot can be taken away and given back within one.
     passed: BTreeMap<LotId, Tick>,
     strain: Strain,
@@ -106,6 +109,8 @@ struct LaneContext<'a> {
     fitness: &'a mut Fitness,
     solver: &'a mut Solver,
     step_price: &'a mut StepPrice,
+    /// How many may share a pass.
+    workers: u8,
     out: &'a mut Outbox<Pass>,
 }
 
@@ -127,7 +132,7 @@ impl Sim {
             solver: Solver::default(),
             matched_version: 0,
             last_pass: LotId(0),
-            is_passing: false,
+            crew: Crew::of(1),
             passed: BTreeMap::new(),
             strain: Strain::default(),
             step_price: StepPrice::default(),
@@ -142,6 +147,11 @@ impl Sim {
 
     pub fn in_zone(self, zone: ZoneId) -> Sim {
         Sim { zone, ..self }
+    }
+
+    /// With so many workers to share a heavy pass, not one.
+    pub fn with_workers(self, workers: usize) -> Sim {
+        Sim { crew: Crew::of(workers), ..self }
     }
 
     /// Runs every lane as far as it can go in one turn, and says whether any could go further.
@@ -173,6 +183,7 @@ impl Sim {
             fitness: &mut self.fitness,
             solver: &mut self.solver,
             step_price: &mut self.step_price,
+            workers: self.crew.offered(now),
             out,
         };
         for (lot, assigned) in
@@ -210,11 +221,11 @@ impl Sim {
         }
         // One pass at a time. A worker that is short of time misses frames, and no queue grows.
         let pace @ Pace { stride, .. } = Pace::of(cluster_state, &self.strain);
-        if !self.is_passing
+        if !self.crew.is_passing()
             && let Some((pass, missed)) = next_pass(&mut self.lanes, self.last_pass, pace, context)
             && self.passed.insert(pass.lot, pass.frame) != Some(pass.frame)
         {
-            (self.last_pass, self.is_passing) = (pass.lot, true);
+            self.last_pass = pass.lot;
             if self.lanes[&pass.lot].role.is_owner() {
                 self.strain.begin_pass(now, missed > 0);
                 let frames = (stride + missed.min(MOST_MISSED)) as u32;
@@ -223,7 +234,12 @@ impl Sim {
                 self.heartbeat.frames_failed +=
                     if self.strain.is_strained() { frames - stride as u32 } else { 0 };
             }
-            context.out.begin(pass);
+            let price = self.lanes[&pass.lot].provisional.as_ref().map(|it| &it.price);
+            let expected = price.map_or(Duration::ZERO, |price| price.latest_for(pass.base.own.len()));
+            let strips = self.crew.begin(expected);
+            for (pass, strip) in std::iter::repeat_n(pass, strips.len()).zip(strips) {
+                context.out.begin(Pass { strip, ..pass });
+            }
         }
         unfinished
     }
@@ -327,7 +343,7 @@ impl Sim {
     }
 
     fn timers(&self, now: Time) -> Time {
-        let cluster_state = self.control.cluster_state().filter(|_| !self.is_passing);
+        let cluster_state = self.control.cluster_state().filter(|_| !self.crew.is_passing());
         let pace = cluster_state.map(|cluster_state| Pace::of(cluster_state, &self.strain));
         let pass = |lane: &FinalLane| Some(lane.provisional.as_ref()?.due(now, pace?, &lane.feed));
         let preview = |lane: &FinalLane| Some(lane.preview_due(now, self.control.cluster_state()?)?.1);
@@ -420,13 +436,20 @@ impl Part for Sim {
         }
     }
 
+    fn worker_of(pass: &Pass) -> usize {
+        pass.strip.nth
+    }
+
     fn note_job_time(prediction: &mut Prediction, used: Duration) {
         prediction.used = used;
     }
 
-    fn finish(&mut self, now: Time, prediction: Prediction, _: &mut Outbox<Pass>) {
-        self.is_passing = false;
-        self.strain.end_pass(now, prediction.used, self.lanes.values().filter(|it| it.owes_passes()).count());
+    fn finish(&mut self, now: Time, strip: Prediction, _: &mut Outbox<Pass>) {
+        let Some((prediction, longest)) = self.crew.end(strip) else { return };
+        self.strain.end_pass(now, longest, self.lanes.values().filter(|it| it.owes_passes()).count());
+        if self.strain.is_strained() {
+            self.crew.note_strain(now);
+        }
         if let Some((lane, cluster_state)) =
             self.lanes.get_mut(&prediction.lot).zip(self.control.cluster_state())
         {

@@ -21,6 +21,11 @@ impl Price {
         self.0.push_back((used, bodies));
     }
 
+    /// For all of so many bodies, by the last reading alone. A crowd can become twice as dear from one frame to the next.
+    pub fn latest_for(&self, bodies: usize) -> Duration {
+        self.0.back().map_or(Duration::ZERO, |&(used, then)| used * bodies as u32 / then.max(1) as u32)
+    }
+
     /// For each of so many bodies. Some work is the same for any number, so only readings of about as many count.
     pub fn each_of(&self, bodies: usize) -> Option<Duration> {
         let alike = self.0.iter().filter(|&&(_, then)| then.max(bodies) < 2 * then.min(bodies));

@@ -16,6 +16,7 @@ use super::held_frames::HeldFrames;
 use super::price::Price;
 use super::rollback::Pass;
 use super::strain::Strain;
+use super::strips::Strip;
 
 /// How much of the halo is predicted along with the lot. Nothing is exchanged during a pass, so its outer
 /// edge is wrong, and the error must not travel this far before the pass ends.
@@ -150,6 +151,17 @@ impl ProvisionalLane {
             return None;
         }
         let (tick_events, inputs) = (tick_events.cloned().collect(), feed.seen().clone());
-        Some((Pass { lot, owned_since: self.owned_since, base, frame, tick_events, inputs }, missed))
+        Some((
+            Pass {
+                lot,
+                strip: Strip::WHOLE,
+                owned_since: self.owned_since,
+                base,
+                frame,
+                tick_events,
+                inputs,
+            },
+            missed,
+        ))
     }
 }

@@ -1,11 +1,11 @@
-//! The provisional lane. It runs on a thread of its own, so that it never holds up the final lane.
+//! The provisional lane. It runs on threads of its own, so that it never holds up the final lane.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use quayside_cluster::protocol::ids::LotId;
-use quayside_cluster::protocol::tick_events::TickEvents;
+use quayside_cluster::protocol::tick_events::{Join, TickEvents};
 use quayside_cluster::{Event, Worker};
 use quayside_wire::Time;
 use quayside_world::{Body, BodyId, Bounds, Input, Solver, Tick, act_all};
@@ -14,11 +14,13 @@ use super::Sim;
 use super::crowd::come_and_go;
 use super::feed::{Batches, absorb, is_among};
 use super::provisional::RollbackBase;
+use super::strips::Strip;
 
 /// One frame's work: from the last final state up to the present, however many inputs came late.
 #[derive(Clone)]
 pub struct Pass {
     pub lot: LotId,
+    pub strip: Strip,
     pub owned_since: Time,
     pub base: RollbackBase,
     pub frame: Tick,
@@ -27,9 +29,10 @@ pub struct Pass {
     pub inputs: Batches,
 }
 
-/// The provisional state of one lot.
+/// The provisional state of one lot, or of a strip of it.
 pub struct Prediction {
     pub lot: LotId,
+    pub strip: Strip,
     pub frame: Tick,
     /// By id.
     pub bodies: Vec<Body>,
@@ -56,7 +59,7 @@ struct SortedInputs {
 
 impl Worker<Sim> for Rollback {
     fn work(&mut self, pass: Pass) -> Prediction {
-        let Pass { lot, owned_since, base, frame, .. } = &pass;
+        let Pass { lot, strip, owned_since, base, frame, .. } = &pass;
         // This also forgets the lots that this node no longer owns.
         self.lots.retain(|other, memory| {
             let stale = memory.frame <= base.tick;
@@ -70,7 +73,11 @@ impl Worker<Sim> for Rollback {
 
         let mut own: Vec<BodyId> = base.own.iter().map(|body| body.id).collect();
         let late_inputs = memory.take_inputs(&pass, &own);
-        let mut bodies = [&base.own[..], &base.rim].concat();
+        let (ground, mut bodies) = (strip.ground(&base.own), [&base.own[..], &base.rim].concat());
+        if *strip != Strip::WHOLE {
+            own = base.own.iter().filter(|body| ground.holds(body.place())).map(|body| body.id).collect();
+            bodies.retain(|body| ground.is_near(body.place()));
+        }
         bodies.sort_by_key(|body| body.id);
         let region = Bounds::around(bodies.iter().map(Body::place));
 
@@ -83,8 +90,9 @@ impl Worker<Sim> for Rollback {
             let tick_events = pass.tick_events.iter().find(|tick_events| tick_events.tick == tick);
             if let Some(tick_events) = tick_events {
                 let near = |place| region.is_some_and(|region| region.contains(place));
-                come_and_go(&mut bodies, tick_events, |join| join.lot == *lot || near(join.place));
-                own.extend(tick_events.joins.iter().filter(|join| join.lot == *lot).map(|join| join.body));
+                let is_ours = |join: &Join| join.lot == *lot && ground.holds(join.place);
+                come_and_go(&mut bodies, tick_events, |join| is_ours(join) || near(join.place));
+                own.extend(tick_events.joins.iter().filter(|join| is_ours(join)).map(|join| join.body));
             }
             let inputs = memory.inputs.get(&tick).map_or(&[][..], |(inputs, _)| inputs);
             act_all(&mut bodies, inputs);
@@ -100,6 +108,7 @@ impl Worker<Sim> for Rollback {
         let event = Event::RolledBack { frame: *frame, lot: *lot, depth, late_inputs, stepped, shown: false };
         Prediction {
             lot: *lot,
+            strip: *strip,
             frame: *frame,
             bodies,
             event,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::message::{Contact, Sighting, Survey};
-use quayside_cluster::timeouts::{FRAME_BUDGET, LOT_TIME};
+use quayside_cluster::timeouts::{FRAME_BUDGET, HEAVIEST_LOT_TIME, LOT_TIME};
 use quayside_world::scenes::{Role, Scene, quantile};
 use quayside_world::{BodyId, Place};
 use trial::{Figures, Trial};
@@ -90,9 +90,7 @@ fn assert_a_standing_crowd_stays_on_its_nodes(sizing: Sizing) {
     assert!(figures.per_second(figures.handoffs as u64) < 2_500.0, "{} are handed over", figures.handoffs);
 }
 
-/// An open bug: see `journal/what-a-sim-node-costs.md`.
 #[test]
-#[should_panic(expected = "are handed over")]
 fn a_thick_crowd_whose_islands_flicker_is_not_passed_to_and_fro() {
     assert_a_standing_crowd_stays_on_its_nodes(Sizing::default());
 }
@@ -167,6 +165,12 @@ fn all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd_that_no_node_could_st
 }
 
 #[test]
+fn most_of_the_lasting_islands_are_on_one_node_in_a_thick_crowd_that_no_node_could_step() {
+    let wholeness = played("idle", 10).wholeness;
+    assert!(wholeness.by_heir.share() >= Some(0.8), "{wholeness:?}");
+}
+
+#[test]
 fn a_throng_stays_in_its_lot_and_whoever_lands_in_it_is_given_to_that_lot() {
     let (mut trial, mut cues) = opened_with(Sizing::default(), "gig");
     let figures = trial.run(20, &mut cues);
@@ -204,15 +208,54 @@ fn crowds_that_run_at_each_other_are_cut_before_a_frame_is_missed_and_their_isla
     assert!(figures.wholeness.by_heir.share() >= Some(0.95), "{:?}", figures.wholeness);
 }
 
+/// The named show, judged as `quayside check` judges a crowd of 12,000, on nodes that are half as slow again as rented machines.
+fn played_dearly(name: &str, workers: u8, seconds: u64) -> Figures {
+    let show = shows::all().into_iter().find(|show| show.name == name).expect("there is such a show");
+    let (mut trial, mut cues) = (Trial::new(show.scene(5), show.nodes), show.cues(5));
+    (trial.price, trial.pair_price) = (Duration::from_nanos(2_250), Duration::from_nanos(450));
+    (trial.workers, trial.least_fit) = (workers, 3_000);
+    trial.run(shows::JOINING_S + 2, &mut cues);
+    trial.run(seconds, cues)
+}
+
+#[test]
+fn islands_of_up_to_3000_dear_bodies_are_whole_and_no_worker_misses_a_frame() {
+    for name in ["tides", "brink", "idle"] {
+        let figures = played_dearly(name, 3, 18);
+        assert!(figures.wholeness.by_heir.share() >= Some(0.95), "{name}: {:?}", figures.wholeness);
+        let heaviest = figures.sizes.iter().map(|it| it.1).max().unwrap_or_default();
+        assert!(name != "tides" || heaviest > FRAME_BUDGET * 3 / 2, "one worker would have done");
+        assert!(heaviest < 3 * HEAVIEST_LOT_TIME, "{name}: {heaviest:?}");
+    }
+}
+
+/// An open bug: see `journal/bugs/bug-y9-dear-islands-were-cut.md`.
+#[test]
+#[should_panic(expected = "islands were cut for their time")]
+fn islands_of_up_to_3000_dear_bodies_are_whole_on_nodes_with_one_worker() {
+    let whole = played_dearly("tides", 1, 18).wholeness.by_heir.share();
+    assert!(whole >= Some(0.7), "{whole:?}");
+    assert!(whole >= Some(0.95), "islands were cut for their time: {whole:?}");
+}
+
+#[test]
+fn a_lot_whose_owner_has_no_time_for_its_other_workers_is_cut_within_a_second() {
+    let (mut trial, mut cues) = opened_with(Sizing::default(), "gig");
+    (trial.price, trial.workers) = (LOT_TIME / 1_000, 3);
+    assert!(trial.run(2, &mut cues).sizes.iter().all(|it| it.1 > FRAME_BUDGET));
+    trial.workers = 1;
+    trial.run(1, &mut cues);
+    let heaviest = trial.run(2, cues).sizes.iter().map(|it| it.1).max();
+    assert!(heaviest < Some(FRAME_BUDGET), "{heaviest:?}");
+}
+
 /// The guard is waived for the 2 s that a fault may take, and no longer.
 #[test]
 fn islands_are_whole_as_soon_as_a_fault_is_over() {
     assert_whole_after_two_seconds_without_plans(opened("gig"));
 }
 
-/// An open bug: see `journal/bugs/bug-94-islands-split-after-a-fault.md`.
 #[test]
-#[should_panic(expected = "islands were left split")]
 fn islands_in_a_crowd_that_is_cut_are_whole_as_soon_as_a_fault_is_over() {
     assert_whole_after_two_seconds_without_plans(opened_strained("gig"));
 }

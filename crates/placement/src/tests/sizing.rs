@@ -12,6 +12,16 @@ use crate::{SURVEY_EVERY, Sizer, Sizing};
 /// Has the sizer hear, for so many seconds from `tick` on, of lots of 2,000 that each take so many times a lot's time. Returns the
 /// lots that it wants after each survey, and the island that fits at the end.
 fn hear(sizer: &mut Sizer, tick: &mut Tick, seconds: u64, times: &[f64]) -> (Vec<usize>, usize) {
+    hear_of(1, sizer, tick, seconds, times)
+}
+
+fn hear_of(
+    workers: u8,
+    sizer: &mut Sizer,
+    tick: &mut Tick,
+    seconds: u64,
+    times: &[f64],
+) -> (Vec<usize>, usize) {
     let sighting = Sighting { body: BodyId(1), steps: [0; 2], island: 0, velocity: [0; 2] };
     let (mut lots, mut fits) = (Vec::new(), 0);
     for _ in 0..seconds * 5 {
@@ -22,6 +32,7 @@ fn hear(sizer: &mut Sizer, tick: &mut Tick, seconds: u64, times: &[f64]) -> (Vec
             sightings: vec![sighting; 2_000].into(),
             pairs: vec![2; 2_000].into(),
             price: Some(LOT_TIME.mul_f64(times) / 2_000).filter(|it| *it > Duration::ZERO),
+            workers,
             ..Survey::default()
         };
         fits = sizer.weigh(&mut Vec::from_iter((0..).zip(times).map(survey)), 400);
@@ -72,6 +83,17 @@ fn a_lot_keeps_its_price_while_its_new_owner_has_yet_to_measure_it() {
     let (sizer, tick) = (&mut Sizer::default(), &mut Tick(0));
     let measured = hear(sizer, tick, 1, &[0.5, 2.0, 2.0, 3.0]);
     assert_eq!(hear(sizer, tick, 12, &[0.5, 0.0, 0.0, 0.0]), (vec![measured.0[0]; 60], measured.1));
+}
+
+#[test]
+fn a_dear_crowd_is_cut_into_lots_of_3000_until_it_takes_the_time_of_all_workers() {
+    let sized = |times| {
+        let mut sizer = Sizer::default();
+        sizer.lots(12_000, 400, 0);
+        let (lots, fits) = hear_of(3, &mut sizer, &mut Tick(0), 1, &[times; 6]);
+        (lots[4], fits)
+    };
+    assert_eq!([0.5, 1.0, 2.0, 4.0].map(sized), [(4, 4_000), (4, 3_018), (4, 3_018), (8, 1_509)]);
 }
 
 #[test]

@@ -24,6 +24,10 @@ pub struct Trial {
     /// What a body takes of its owner's time, and what each of its pairs adds.
     pub price: Duration,
     pub pair_price: Duration,
+    /// That each owner shares that time among.
+    pub workers: u8,
+    /// Islands of so many are judged, whatever the sizer says fits a node.
+    pub least_fit: usize,
     fits: usize,
     pub planner: Planner,
     /// No plan is made, as while the log or the directors recover.
@@ -70,6 +74,8 @@ impl Trial {
             sizer: Sizer::new(Sizing::default()),
             price: Duration::ZERO,
             pair_price: Duration::ZERO,
+            workers: 1,
+            least_fit: 0,
             fits: 0,
             planner: Planner::default(),
             is_held_up: false,
@@ -110,7 +116,8 @@ impl Trial {
         figures.ticks += 1;
         figures.merges +=
             u64::from(self.islands.observe(self.scene.tick, &self.scene.bodies, self.scene.touches()).merges);
-        figures.wholeness += self.islands.wholeness(self.fits, |id| self.lots[id.0 as usize - 1]);
+        figures.wholeness +=
+            self.islands.wholeness(self.fits.max(self.least_fit), |id| self.lots[id.0 as usize - 1]);
         figures.imbalances.push((largest * self.lot_count) as f64 / bodies as f64);
         let times = self.surveys.iter().map(Survey::time);
         let peopled = members.iter().filter(|own| !own.is_empty()).count();
@@ -158,7 +165,7 @@ impl Trial {
         let survey = survey(lot, self.scene.tick, &bodies, own.len(), ours);
         let pairs: u32 = survey.pairs.iter().map(|&pairs| u32::from(pairs)).sum();
         let price = self.price + self.pair_price * pairs / own.len().max(1) as u32;
-        self.surveys[lot.index()] = Survey { price: Some(price), ..survey };
+        self.surveys[lot.index()] = Survey { price: Some(price), workers: self.workers, ..survey };
         bodies.len() - own.len()
     }
 

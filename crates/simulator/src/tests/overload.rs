@@ -280,6 +280,22 @@ fn a_venue_that_misses_frames_for_want_of_time_declares_overload_at_once() {
     }
 }
 
+/// A pass of 45 ms, as an island of 3,000 in a crush may take. With no processors for the other workers it is an overload as ever.
+#[test]
+fn a_pass_that_is_too_long_for_one_worker_is_shared_and_closes_no_door() {
+    for processors in [3, 1] {
+        let (slow_passes, sizing) = ((TOO_MUCH, Duration::from_millis(45)), Sizing { largest_lot: 1000 });
+        let pass_workers = [3, processors];
+        for show in shows(|it| Script { sizing, pass_workers, slow_passes: slow_passes.clone(), ..it }) {
+            let is_ridden_out = show.overloaded.is_empty() && show.frames_thinned[0] <= 1;
+            assert!(
+                if processors > 1 { is_ridden_out } else { follows_the_load(&show.overloaded) },
+                "{show:#?}"
+            );
+        }
+    }
+}
+
 #[test]
 fn a_quarter_of_a_second_of_slow_passes_closes_no_door() {
     let spell = TOO_MUCH.start..TOO_MUCH.start + Duration::from_millis(250);

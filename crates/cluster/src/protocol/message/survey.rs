@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::protocol::ids::LotId;
 use crate::protocol::packed::Packed;
+use crate::timeouts::MOST_PASS_WORKERS;
 
 /// A lot's owner to the leading director, a few times a second. It is only advice: any placement is correct.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -32,6 +33,8 @@ pub struct Survey {
     pub stragglers: Vec<Straggler>,
     /// The processor time that the owner has lately spent on the mean body in a tick, if it has measured that yet.
     pub price: Option<Duration>,
+    /// How many threads the owner can share that work among.
+    pub workers: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
@@ -58,6 +61,11 @@ impl Survey {
     /// What all of the lot takes in a tick.
     pub fn time(&self) -> Duration {
         self.price.unwrap_or_default().saturating_mul(self.sightings.len() as u32)
+    }
+
+    /// What it says of its workers, as far as that can be true.
+    pub fn believed_workers(&self) -> u32 {
+        u32::from(self.workers).clamp(1, MOST_PASS_WORKERS as u32)
     }
 
     /// Where each sighting is, with its elevation if that is told.

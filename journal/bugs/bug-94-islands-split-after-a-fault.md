@@ -1,4 +1,4 @@
-# Bug 94: islands were left split
+# Bug 94: islands were left split (partly open)
 
 **How it showed.** In `chaos.toml` with 400 nodes, 91.5% of bodies were on one node with their island, against 95. It fell to 25% for some seconds after a log leader was paused.
 Three earlier runs on 12 nodes had 86 to 90%.
@@ -23,7 +23,7 @@ Either half of the fix alone left 92% or 98% in the worst seed.
 **What failed for that.** No plan can hold sooner than a third of a second after its survey, so only the last plan before the fault could help, by placing more of the bodies near an island with it. That second has 87.6%.
 With two or three times the margin it had 91.4, and with twice the look ahead 87.9. With four times both, and lots of twice the budget, which puts this whole crowd on one node, it had 93.9. None reaches 95, so none was kept.
 
-**Since then** [an island's reach](../the-reach-of-an-island.md) has replaced `swallowed`, and that test passes.
+**Since then** [an island's reach](../the-reach-of-an-island.md) has replaced `swallowed`, and that test passes. But of seven seeds, three have 60 to 78% in that second, so `islands_in_any_crowd_that_is_cut_are_whole_as_soon_as_a_fault_is_over` is expected to fail.
 
 **Review.** That test had been eased to a gap of 1 s, and is restored. Sixteen single faults of a director or an owner held up plans for 24 ticks at most, but storms on one to three nodes did so for 2 s and more in 9 shows of 88.
 The planner's change was read only. On quiet cores `chaos.toml` with 400 nodes passed even before the fix, so it cannot confirm it.

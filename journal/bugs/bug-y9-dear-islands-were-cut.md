@@ -11,7 +11,8 @@ And dear crowds were cut into up to three times as many lots, with as many more 
 
 **Tests.** `islands_of_up_to_3000_dear_bodies_are_whole_and_no_worker_misses_a_frame`, `a_lot_whose_owner_has_no_time_for_its_other_workers_is_cut_within_a_second`,
 and in the simulator `a_pass_that_is_too_long_for_one_worker_is_shared_and_closes_no_door`. `a_thick_crowd_whose_islands_flicker_is_not_passed_to_and_fro` and
-`islands_in_a_crowd_that_is_cut_are_whole_as_soon_as_a_fault_is_over` were expected to fail, and pass.
+`islands_in_a_crowd_that_is_cut_are_whole_as_soon_as_a_fault_is_over` were expected to fail, and pass, but only on five and four seeds of seven. Each has a twin over all seven that is expected to fail.
+A standing crowd that becomes one giant island is gathered on one node and then cut again, which takes up to 4,000 handoffs a second for 4 s.
 
 **Cost.** A heavy lot takes up to three processors of one machine, and a plan takes half as long again.
 

@@ -32,8 +32,12 @@ fn opened_strained(name: &str) -> (Trial, impl FnMut(&mut Scene)) {
 }
 
 fn opened_as(sizing: Sizing, price: Duration, name: &str) -> (Trial, impl FnMut(&mut Scene)) {
+    opened_from(5, sizing, price, name)
+}
+
+fn opened_from(seed: u64, sizing: Sizing, price: Duration, name: &str) -> (Trial, impl FnMut(&mut Scene)) {
     let show = shows::all().into_iter().find(|show| show.name == name).expect("there is such a show");
-    let (mut trial, mut cues) = (Trial::new(show.scene(5), show.nodes), show.cues(5));
+    let (mut trial, mut cues) = (Trial::new(show.scene(seed), show.nodes), show.cues(seed));
     (trial.sizer, trial.price) = (Sizer::new(sizing), price);
     trial.run(shows::JOINING_S + 2, &mut cues);
     (trial, cues)
@@ -83,8 +87,8 @@ fn lots_of_the_usual_size_keep_islands_whole_and_share_a_giant_one_evenly() {
     }
 }
 
-fn assert_a_standing_crowd_stays_on_its_nodes(sizing: Sizing) {
-    let (mut trial, cues) = opened_with(sizing, "standing");
+fn assert_a_standing_crowd_stays_on_its_nodes(seed: u64, sizing: Sizing) {
+    let (mut trial, cues) = opened_from(seed, sizing, Duration::ZERO, "standing");
     let figures = trial.run(4, cues);
     assert!(figures.per_second(figures.merges) > 1_000.0);
     assert!(figures.per_second(figures.handoffs as u64) < 2_500.0, "{} are handed over", figures.handoffs);
@@ -92,12 +96,19 @@ fn assert_a_standing_crowd_stays_on_its_nodes(sizing: Sizing) {
 
 #[test]
 fn a_thick_crowd_whose_islands_flicker_is_not_passed_to_and_fro() {
-    assert_a_standing_crowd_stays_on_its_nodes(Sizing::default());
+    assert_a_standing_crowd_stays_on_its_nodes(5, Sizing::default());
+}
+
+/// An open bug: see `journal/bugs/bug-y9-dear-islands-were-cut.md`.
+#[test]
+#[should_panic(expected = "are handed over")]
+fn no_thick_crowd_whose_islands_flicker_is_passed_to_and_fro() {
+    (1..=7).for_each(|seed| assert_a_standing_crowd_stays_on_its_nodes(seed, Sizing::default()));
 }
 
 #[test]
 fn a_thick_crowd_is_not_passed_to_and_fro_between_lots_of_1500() {
-    assert_a_standing_crowd_stays_on_its_nodes(Sizing { largest_lot: 1_500 });
+    assert_a_standing_crowd_stays_on_its_nodes(5, Sizing { largest_lot: 1_500 });
 }
 
 #[test]
@@ -258,6 +269,16 @@ fn islands_are_whole_as_soon_as_a_fault_is_over() {
 #[test]
 fn islands_in_a_crowd_that_is_cut_are_whole_as_soon_as_a_fault_is_over() {
     assert_whole_after_two_seconds_without_plans(opened_strained("gig"));
+}
+
+/// An open bug: see `journal/bugs/bug-94-islands-split-after-a-fault.md`.
+#[test]
+#[should_panic(expected = "islands were left split")]
+fn islands_in_any_crowd_that_is_cut_are_whole_as_soon_as_a_fault_is_over() {
+    for seed in 1..=7 {
+        let sizing = Sizing { largest_lot: 1_500 };
+        assert_whole_after_two_seconds_without_plans(opened_from(seed, sizing, LOT_TIME / 1_500, "gig"));
+    }
 }
 
 fn assert_whole_after_two_seconds_without_plans((mut trial, mut cues): (Trial, impl FnMut(&mut Scene))) {

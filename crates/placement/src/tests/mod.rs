@@ -312,6 +312,18 @@ fn assert_whole_a_second_after_one_without_plans((mut trial, mut cues): (Trial, 
     assert!(whole >= Some(0.95), "islands were left split: {whole:?}");
 }
 
+/// Every placement steps to the same bits. But a cut may run where bodies collide hardest.
+#[test]
+fn bodies_overlap_no_more_along_cuts_than_elsewhere() {
+    for seed in 1..=3 {
+        let (mut trial, cues) = opened_from(seed, Sizing::default(), Duration::ZERO, "club");
+        let [within, across] = trial.run(24, cues).overlaps;
+        assert!(across.len() > 100, "only {} pairs overlapped across a cut", across.len());
+        let [within, across] = [within, across].map(|it| quantile(it.into_iter().map(f64::from), 0.99));
+        assert!(across <= within + 0.01, "{across} m along cuts, against {within}");
+    }
+}
+
 #[test]
 fn a_survey_that_makes_no_sense_does_not_stop_the_planner() {
     let sighting =

@@ -10,7 +10,7 @@ use quayside_cluster::protocol::message::Survey;
 use quayside_cluster::protocol::tick_events::TickEvents;
 use quayside_placement::{PlanInput, Planner, SURVEY_EVERY, Sizer, Sizing, survey};
 use quayside_world::scenes::Scene;
-use quayside_world::{Body, Bounds, Islands, TICKS_PER_SECOND, Touch, Wholeness, units};
+use quayside_world::{Body, Bounds, Islands, TICKS_PER_SECOND, Touch, Wholeness, metres, units};
 
 /// Ticks from a survey to the first tick of its plan.
 const PLAN_DELAY: u64 = 9;
@@ -58,6 +58,8 @@ pub struct Figures {
     /// For each tick: the lots that have anyone, the time that the heaviest takes, and the largest island that fits.
     pub sizes: Vec<(usize, Duration, usize)>,
     pub plan_times: Vec<Duration>,
+    /// In metres, of the pairs that overlap: within a lot, and across a cut.
+    pub overlaps: [Vec<f32>; 2],
 }
 
 impl Figures {
@@ -118,6 +120,10 @@ impl Trial {
             u64::from(self.islands.observe(self.scene.tick, &self.scene.bodies, self.scene.touches()).merges);
         figures.wholeness +=
             self.islands.wholeness(self.fits.max(self.least_fit), |id| self.lots[id.0 as usize - 1]);
+        for Touch { a, b, depth } in near.iter().copied().filter(|touch| touch.depth > 0) {
+            let is_across = self.lots[a as usize] != self.lots[b as usize];
+            figures.overlaps[usize::from(is_across)].push(metres(depth) as f32);
+        }
         figures.imbalances.push((largest * self.lot_count) as f64 / bodies as f64);
         let times = self.surveys.iter().map(Survey::time);
         let peopled = members.iter().filter(|own| !own.is_empty()).count();

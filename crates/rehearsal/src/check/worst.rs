@@ -136,14 +136,21 @@ impl Tracer<'_> {
 
     fn excess(&self, second: &FullSecond) -> Excess {
         let kbit = |bytes: u32| f64::from(bytes) * 0.008;
-        let of_gate =
-            |&(gate, bytes): &(u16, u32)| Some((self.evidence.gate(gate)?.to_string(), kbit(bytes)));
+        let of_gate = |(gate, bytes): (u16, u32)| Some((self.evidence.gate(gate)?.to_string(), kbit(bytes)));
+        let packets_of = |gate: u16| {
+            let packets = second.packets.iter().filter(|packet| packet.gate == gate).map(|packet| {
+                let held_ms = second.held(packet).map(|held| held.as_millis() as u64);
+                (second.ends().since(packet.at).as_millis() as u64, packet.bytes, held_ms)
+            });
+            Some((self.evidence.gate(gate)?.to_string(), packets.collect()))
+        };
         Excess {
             kbit: kbit(second.bytes()),
-            ends_s: self.evidence.seconds(second.ends),
+            ends_s: self.evidence.seconds(second.ends()),
             body: second.body,
             is_witness: self.is_witness(second.body),
-            kbit_by_gate: second.bytes_by_gate.iter().filter_map(of_gate).collect(),
+            kbit_by_gate: second.bytes_by_gate().into_iter().filter_map(of_gate).collect(),
+            packets_by_gate: second.bytes_by_gate().into_keys().filter_map(packets_of).collect(),
         }
     }
 

@@ -7,7 +7,7 @@ use super::Record;
 
 const EXTENSION: &str = "record";
 /// Changes whenever a record's layout does.
-const MAGIC: &[u8] = b"quayside bots 17\n";
+const MAGIC: &[u8] = b"quayside bots 18\n";
 
 #[derive(Debug, thiserror::Error)]
 pub enum RecordError {

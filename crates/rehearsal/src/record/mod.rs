@@ -45,7 +45,7 @@ pub use show::{Audience, Listener, Seen, ShowRecord};
 pub(crate) use views::mix;
 pub use views::{Exact, FinalViews, Outcome, SampledFrame, ViewMark, ViewSample};
 pub use wait::Wait;
-pub use worst::{FullSecond, WaitingInput, Worst};
+pub use worst::{Arrival, FullSecond, WaitingInput, Worst};
 
 use crate::scenario::Abuse;
 

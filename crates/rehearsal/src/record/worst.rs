@@ -1,6 +1,9 @@
 //! The very cases behind a second's worst figures, so that the check can say where they waited.
 
-use quayside_wire::Time;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quayside_wire::{SendTime, Time};
 use quayside_world::{BodyId, InputNumber, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -29,8 +32,18 @@ pub struct WaitingInput {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FullSecond {
     pub body: BodyId,
-    pub ends: Time,
-    pub bytes_by_gate: Vec<(u16, u32)>,
+    /// In order.
+    pub packets: Vec<Arrival>,
+}
+
+/// A packet, as a player's computer received it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Arrival {
+    pub at: Time,
+    pub bytes: u32,
+    pub gate: u16,
+    /// When the gate wrote it. Only those with a message of the whole crowd say, which a partner's seldom have.
+    pub written: Option<SendTime>,
 }
 
 impl WaitingInput {
@@ -44,7 +57,26 @@ impl WaitingInput {
 
 impl FullSecond {
     pub fn bytes(&self) -> u32 {
-        self.bytes_by_gate.iter().map(|&(_, bytes)| bytes).sum()
+        self.packets.iter().map(|packet| packet.bytes).sum()
+    }
+
+    pub fn ends(&self) -> Time {
+        self.packets.last().map_or(Time::default(), |packet| packet.at)
+    }
+
+    pub fn bytes_by_gate(&self) -> BTreeMap<u16, u32> {
+        let mut by_gate = BTreeMap::new();
+        self.packets.iter().for_each(|packet| *by_gate.entry(packet.gate).or_default() += packet.bytes);
+        by_gate
+    }
+
+    /// By how much a packet was slower, from being written, than the quickest from its gate. So no clock need be right.
+    pub fn held(&self, packet: &Arrival) -> Option<Duration> {
+        let way = |it: &Arrival| Some(SendTime(SendTime::of(it.at).0.wrapping_sub(it.written?.0)));
+        let own = way(packet)?;
+        let others = self.packets.iter().filter(|it| it.gate == packet.gate).filter_map(way);
+        // Stamps go round, so the shorter way tells which of two was the slower.
+        others.filter(|&other| own.since(other) <= other.since(own)).map(|other| own.since(other)).max()
     }
 
     pub fn keep_if_worse(&self, worst: &mut Option<FullSecond>) {

@@ -62,4 +62,7 @@ pub struct Excess {
     /// If so, a network lay between, and may have bunched the packets. Other players' are stamped as their gates send them.
     pub is_witness: bool,
     pub kbit_by_gate: BTreeMap<String, f64>,
+    /// Each gate's packets: how many ms before the second's end each came, its bytes, and by how many ms it was held up after it was
+    /// written, if it says when that was. With none held up, the gates really sent so much in a second.
+    pub packets_by_gate: BTreeMap<String, Vec<(u64, u32, Option<u64>)>>,
 }

@@ -176,7 +176,7 @@ impl Player {
         let delays = self.link.down.carry();
         let first_copy = delays.clone().min().filter(|_| self.held.is_none());
         let known_from = first_copy.map_or(Time::NEVER, |delay| now + delay);
-        let mut can_wait = true;
+        let (mut can_wait, mut written) = (true, None);
         group_state.packet.clear();
         for envelope in envelopes(packet).flatten() {
             if let Some(frame) = Down::frame(envelope) {
@@ -199,6 +199,7 @@ impl Player {
                 continue;
             }
             if let Some(crowd) = Down::crowd(envelope) {
+                written = Some(crowd.sent);
                 let crowd = if self.crowd_drawer.is_some() { crowd } else { crowd.emptied() };
                 Down::Crowd(crowd).encode(connection_seat.seat, &mut group_state.packet);
                 continue;
@@ -222,7 +223,7 @@ impl Player {
             let transport = group_state.performance.transport_to(connection_seat.gate.into());
             let bytes = packet.len() + packet.len().div_ceil(MAX_DATAGRAM) * overhead_bytes(transport);
             let (from, is_stream) = ((arrived, connection_seat.gate), transport == Transport::WebSocket);
-            witness.add_bytes(from, is_stream, bytes, &mut group_state.watch);
+            witness.add_bytes(from, is_stream, (bytes, written), &mut group_state.watch);
         }
         if group_state.kind == BotKind::Control {
             can_wait = false;

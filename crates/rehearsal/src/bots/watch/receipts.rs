@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Watch, millis_between};
 use crate::bots::prefetch::prefetch;
-use crate::record::{Receipt, SENT_WITHIN};
+use crate::record::{MOST_BEHIND, Receipt, SENT_WITHIN};
 
 /// A tick that is this far behind the newest is taken never to come. It is over four seconds late by then.
 const WINDOW: u64 = u128::BITS as u64;
@@ -23,26 +23,37 @@ pub struct Receipts {
     received: u128,
     /// The player is owed every tick from this one on. None while it is owed nothing.
     owed_from: Option<Tick>,
+    /// When it stopped being owed new ones, until those that were overdue then have been settled.
+    stopped: Option<Time>,
     /// Those of owed ticks that are not in the record yet, by the tick's remainder.
     open: Box<[Option<(Tick, Receipt)>; OPEN_TICKS as usize]>,
 }
 
 impl Receipts {
     pub fn is_owed(&self) -> bool {
-        self.owed_from.is_some()
+        self.owed_from.is_some() && self.stopped.is_none()
     }
 
     /// From the first tick that starts after `now`, but none before the body's first.
-    pub fn start(&mut self, now: Time, body_since: Tick, watch: &Watch) {
+    pub fn start(&mut self, now: Time, body_since: Tick, watch: &mut Watch) {
+        self.settle(now, watch);
         let first = watch.tick_at(now).next().max(body_since);
         self.slide_to(first - WINDOW / 2);
         self.owed_from = Some(first);
     }
 
-    /// Whatever is overdue will now never come. Younger ticks are no longer owed.
+    /// Ticks that are not overdue are no longer owed. One that is may have come all the same, and be unread or with a relay, as when
+    /// the bot's machine has just stood still. So it is given up only once a relay that still had it would have voided the run.
     pub fn stop(&mut self, now: Time, watch: &mut Watch) {
+        if self.owed_from.is_some() && now >= *self.stopped.get_or_insert(now) + MOST_BEHIND {
+            self.settle(now, watch);
+        }
+    }
+
+    /// Whatever was overdue when it stopped will now never come.
+    pub fn settle(&mut self, now: Time, watch: &mut Watch) {
         self.give_up_before(watch.tick_at(now - SENT_WITHIN).next(), now, watch);
-        self.owed_from = None;
+        (self.owed_from, self.stopped) = (None, None);
         self.open.iter_mut().filter_map(Option::take).for_each(|open| close(open, watch));
     }
 
@@ -59,7 +70,8 @@ impl Receipts {
         let bit = 1 << tick.since(self.oldest);
         let is_first = self.received & bit == 0;
         self.received |= bit;
-        let (is_owed, copy) = (self.owes(tick), Receipt::of_copy(gate, watch.packet_arrived, now));
+        let is_owed = self.owes(tick, watch);
+        let copy = Receipt::of_copy(gate, watch.packet_arrived, now);
         match &mut self.open[(tick.0 % OPEN_TICKS) as usize] {
             Some((open, receipt)) if *open == tick => *receipt = receipt.join(copy),
             place if is_first && is_owed => {
@@ -74,8 +86,9 @@ impl Receipts {
         prefetch(&self.open[(tick.0 % OPEN_TICKS) as usize]);
     }
 
-    pub fn owes(&self, tick: Tick) -> bool {
+    pub fn owes(&self, tick: Tick, watch: &Watch) -> bool {
         self.owed_from.is_some_and(|first| first <= tick)
+            && self.stopped.is_none_or(|stopped| tick <= watch.tick_at(stopped - SENT_WITHIN))
     }
 
     fn has(&self, tick: Tick) -> bool {
@@ -84,6 +97,8 @@ impl Receipts {
 
     fn give_up_before(&mut self, end: Tick, now: Time, watch: &mut Watch) {
         let Some(first) = self.owed_from else { return };
+        let end = self.stopped.map_or(end, |stopped| end.min(watch.tick_at(stopped - SENT_WITHIN).next()));
+        let now = self.stopped.unwrap_or(now);
         // No gate can be that far ahead of the schedule. One that says so must not keep us counting.
         let ticks = (first.max(self.oldest).0..end.min(watch.tick_at(now)).0).map(Tick);
         ticks

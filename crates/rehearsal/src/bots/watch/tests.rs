@@ -306,6 +306,34 @@ fn the_first_copy_of_a_tick_counts_in_any_order_and_one_that_is_overdue_at_the_e
     assert!(record.deliveries[&Tick(101)].gates.keys().eq(&[1]));
 }
 
+/// The bots' machine stands still from 380 to 545 ms, and both players then begin to leave. A partner has sent one of them tick 101.
+#[test]
+fn a_tick_that_a_relay_still_holds_as_its_player_leaves_was_not_skipped_and_one_that_nobody_sent_was() {
+    let record = watched(|[one, two]| {
+        for (witness, watch) in [&mut *one, &mut *two] {
+            witness.tick(at(545), false, watch);
+        }
+        show_from(one, (410, 1), Tick(101), Tier::Final { digest: Digest(7) }, &[view(1, 10)]);
+    });
+    let delivery = |tick| record.deliveries.get(&Tick(tick)).map(|it| (it.last, it.skipped));
+    assert_eq!([101, 102].map(delivery), [Some((Some((at(410), 1)), 1)), None]);
+}
+
+#[test]
+fn a_second_over_the_ceiling_says_which_packets_were_held_up_whatever_the_gates_clock_reads() {
+    for clock_ms in [0, 500, 1_000] {
+        let record = watched(|[(witness, watch), _]| {
+            for (written, came) in [(0, 200), (400, 400), (1_100, 1_100)] {
+                let written = Some(quayside_wire::SendTime::of(at(clock_ms + written)));
+                witness.add_bytes((at(came), 0), false, (13_000, written), watch);
+            }
+        });
+        let second = record.total(|_, _| true).worst.fullest_second.unwrap();
+        let held = second.packets.iter().map(|packet| second.held(packet).unwrap().as_millis());
+        assert_eq!(Vec::from_iter(held), [200, 0, 0]);
+    }
+}
+
 #[test]
 fn a_tick_is_skipped_however_long_the_player_stays_after_it() {
     let record = watched(|[one, two]| {
@@ -475,13 +503,16 @@ fn a_second_over_the_ceiling_is_recorded_with_what_each_gate_sent_and_one_just_u
     for (partners, kbit) in [(7_490, 300.0), (7_520, 300.2)] {
         let record = watched(|[(witness, watch), _]| {
             for (millis, gate, bytes) in [(10, 0, 20_000), (500, 3, partners), (900, 0, 10_000)] {
-                witness.add_bytes((at(millis), gate), false, bytes, watch);
+                witness.add_bytes((at(millis), gate), false, (bytes, None), watch);
             }
         });
         let total = record.total(|_, _| true);
         assert_eq!(total.kbit.max(), Some(kbit));
         let excess = (kbit > 300.0).then(|| (at(900), vec![(0, 30_000), (3, 7_520)]));
-        assert_eq!(total.worst.fullest_second.map(|it| (it.ends, it.bytes_by_gate)), excess);
+        assert_eq!(
+            total.worst.fullest_second.map(|it| (it.ends(), Vec::from_iter(it.bytes_by_gate()))),
+            excess
+        );
     }
 }
 

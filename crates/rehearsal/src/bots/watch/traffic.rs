@@ -4,13 +4,13 @@
 //! counted. And TCP joins what waits to be read, and stamps all of it with the arrival of the last byte. Packets that share
 //! such a stamp are spread evenly over the time in which nobody was reading.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quayside_wire::Time;
+use quayside_wire::{SendTime, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::bots::prefetch::prefetch_after;
+use crate::record::Arrival;
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The guard's.
@@ -24,33 +24,34 @@ pub struct Packet {
     pub unread_since: Option<Time>,
     pub bytes: u32,
     pub gate: u16,
+    pub written: Option<SendTime>,
 }
 
 /// A window of one second that slides over a player's packets.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Traffic {
-    /// Each with its bytes and its gate.
-    packets: Vec<(Time, u32, u16)>,
-    /// The stamp of the last packet from a stream, from when those that share it may have come, and their bytes and gates.
-    joined: (Time, Time, Vec<(u32, u16)>),
+    packets: Vec<Arrival>,
+    /// The stamp of the last packet from a stream, from when those that share it may have come, and those.
+    joined: (Time, Time, Vec<Arrival>),
     /// Every second that ends by then has been reported.
     reported: Time,
-    /// If the second that was last reported was over the whole budget: when it ended, and its bytes by gate.
-    pub excess: Option<(Time, Vec<(u16, u32)>)>,
+    /// The packets of the second that was last reported, if it was over the whole budget.
+    pub excess: Option<Vec<Arrival>>,
 }
 
 impl Traffic {
     /// About once a second, gives the most bytes that any second has held since the last time. That is a second late, so
     /// that other connections have been read.
-    pub fn add(&mut self, Packet { arrived, unread_since, bytes, gate }: Packet) -> Option<u32> {
+    pub fn add(&mut self, Packet { arrived, unread_since, bytes, gate, written }: Packet) -> Option<u32> {
+        let packet = Arrival { at: arrived, bytes, gate, written };
         match unread_since {
-            None => self.packets.push((arrived, bytes, gate)),
+            None => self.packets.push(packet),
             // Reading the clocks gives one stamp slightly different times.
-            Some(_) if self.joined.0.0.abs_diff(arrived.0) < 100 => self.joined.2.push((bytes, gate)),
+            Some(_) if self.joined.0.0.abs_diff(arrived.0) < 100 => self.joined.2.push(packet),
             Some(since) => {
                 self.spread_joined();
                 (self.joined.0, self.joined.1) = (arrived, since.max(self.joined.0).min(arrived));
-                self.joined.2.push((bytes, gate));
+                self.joined.2.push(packet);
             }
         }
         if self.reported == Time::default() {
@@ -72,7 +73,7 @@ impl Traffic {
     fn spread_joined(&mut self) {
         let (last, since, joined) = &mut self.joined;
         let apart = last.since(*since) / joined.len().max(1) as u32;
-        let spread = |((bytes, gate), nth): ((u32, u16), u32)| (*last - apart * nth, bytes, gate);
+        let spread = |(packet, nth): (Arrival, u32)| Arrival { at: *last - apart * nth, ..packet };
         self.packets.extend(joined.drain(..).rev().zip(0..).map(spread));
     }
 
@@ -80,22 +81,20 @@ impl Traffic {
         if self.joined.1 < until && self.joined.0 < until {
             self.spread_joined();
         }
-        self.packets.sort_by_key(|&(at, ..)| at);
+        self.packets.sort_by_key(|packet| packet.at);
         let (mut first, mut sum, mut most) = (0, 0, None);
-        for (last, &(at, bytes, _)) in self.packets.iter().take_while(|it| it.0 <= until).enumerate() {
-            while self.packets[first].0 + SECOND <= at {
-                (sum, first) = (sum - self.packets[first].1, first + 1);
+        for (last, &Arrival { at, bytes, .. }) in
+            self.packets.iter().take_while(|it| it.at <= until).enumerate()
+        {
+            while self.packets[first].at + SECOND <= at {
+                (sum, first) = (sum - self.packets[first].bytes, first + 1);
             }
             sum += bytes;
             most = most.max((at >= self.reported).then_some((sum, first, last)));
         }
-        self.excess = most.filter(|it| it.0 > 125 * u32::from(WHOLE_BUDGET_KBIT)).map(|(_, first, last)| {
-            let mut by_gate = BTreeMap::<u16, u32>::new();
-            self.packets[first..=last]
-                .iter()
-                .for_each(|&(_, bytes, gate)| *by_gate.entry(gate).or_default() += bytes);
-            (self.packets[last].0, by_gate.into_iter().collect())
-        });
+        self.excess = most
+            .filter(|it| it.0 > 125 * u32::from(WHOLE_BUDGET_KBIT))
+            .map(|(_, first, last)| self.packets[first..=last].to_vec());
         self.packets.drain(..first);
         self.reported = until;
         most.map(|(bytes, ..)| bytes)
@@ -110,7 +109,13 @@ mod tests {
     fn most_of(packets: impl IntoIterator<Item = (u64, Option<u64>, u32)>) -> u32 {
         let (mut traffic, time) = (Traffic::default(), |ms: u64| Time(7 + ms * 1000));
         let add = |(ms, since, bytes): (_, Option<_>, _)| {
-            traffic.add(Packet { arrived: time(ms), unread_since: since.map(time), bytes, gate: 0 })
+            traffic.add(Packet {
+                arrived: time(ms),
+                unread_since: since.map(time),
+                bytes,
+                gate: 0,
+                written: None,
+            })
         };
         let most = packets.into_iter().filter_map(add).max();
         most.max(traffic.rest()).unwrap()

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use arrayvec::ArrayVec;
 use quinn_proto::congestion::Controller;
 
+use super::black_hole::BlackHoleDetector;
 use super::frame::Ack;
 use super::parameters::Parameters;
 use crate::webtransport::prefetch::Region;
@@ -19,6 +20,7 @@ pub struct Flight {
     /// One more than the largest number that has been acknowledged.
     unacked: u64,
     window: FreshWindow,
+    black_hole: BlackHoleDetector,
     round_trip: RoundTrip,
     peers_ack_delay_us: u64,
     peers_ack_exponent: u8,
@@ -100,6 +102,7 @@ impl Flight {
             bytes: 0,
             unacked,
             window: window.with_own_gauges(),
+            black_hole: BlackHoleDetector::default(),
             round_trip: RoundTrip::assumed(round_trip),
             peers_ack_delay_us: peer.max_ack_delay_ms * 1_000,
             peers_ack_exponent: peer.ack_delay_exponent as u8,
@@ -123,6 +126,11 @@ impl Flight {
 
     pub fn has_room(&self) -> bool {
         self.bytes + u64::from(PACKET_BYTES) < self.window.window()
+    }
+
+    /// Whether the path loses every packet over some length.
+    pub fn is_too_narrow(&self) -> bool {
+        self.black_hole.is_sure()
     }
 
     /// When to give up a peer that talks and does not acknowledge. This is what bounds the list of packets.
@@ -150,6 +158,9 @@ impl Flight {
             while ranges.next_if(|range| *range.start() > sent.number).is_some() {}
             if ranges.peek().is_some_and(|range| range.contains(&sent.number)) {
                 self.window.on_arrived(now, sent.at, sent.bytes);
+                self.black_hole.on_arrived(sent.bytes as u16);
+            } else {
+                self.black_hole.on_lost(now, sent.bytes as u16);
             }
             if sent.number == ack.largest {
                 let held_us =
@@ -182,7 +193,7 @@ impl Flight {
 
     /// Nothing that is known of the old path holds on a new one (RFC 9000, 9.4).
     pub fn start_afresh(&mut self) {
-        self.packets = Packets::default();
+        (self.packets, self.black_hole) = Default::default();
         self.window.start_afresh();
         (self.bytes, self.backoff, self.last_sent) = (0, 0, None);
         self.round_trip = RoundTrip::assumed(INITIAL_ROUND_TRIP);

@@ -3,6 +3,7 @@
 //!
 //! There are no sockets or clocks here, and an ordinary packet allocates nothing. A [`Link`] serves either end.
 
+mod black_hole;
 mod control;
 mod fewer_acks;
 mod flight;

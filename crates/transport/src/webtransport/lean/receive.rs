@@ -51,7 +51,12 @@ impl Link {
         match &mut self.state {
             // Only a client may move.
             State::Open if self.side.is_client() && path.remote != self.path.remote => Ok(()),
-            State::Open => self.read(now, path, packet, tell).map_err(|stop| self.stop(now, stop)),
+            State::Open => match self.read(now, path, packet, tell) {
+                Ok(()) if self.flight.is_too_narrow() => {
+                    Err(Ending::because("the path loses every long packet"))
+                }
+                read => read.map_err(|stop| self.stop(now, stop)),
+            },
             State::Closing { heard, owes_farewell, .. } => {
                 *heard = heard.saturating_add(1);
                 *owes_farewell |= heard.is_power_of_two();

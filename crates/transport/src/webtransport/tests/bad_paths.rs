@@ -169,6 +169,49 @@ fn a_path_that_grows_longer_costs_frames_only_for_a_few_seconds() {
     }
 }
 
+/// From 10 s on the way down loses a share of all packets, in runs of so many, and every one over `most_bytes`. Frames are of 300 to 700
+/// bytes, and now and then there is a short message. Returns how many ms later the gate ends the connection, if it does in a minute.
+fn ended_after_ms(most_bytes: usize, (loss, run): (f64, u64), seed: u64) -> Option<u64> {
+    let (start, mut random) = (Instant::now(), fastrand::Rng::with_seed(seed));
+    let ((mut gate, mut player), mut lost_until) = (connect(start), 0);
+    for ms in 0..70_000u64 {
+        let (now, mut has_ended) = (start + Duration::from_millis(ms), false);
+        gate.hear(now, &mut player, |event| has_ended |= matches!(event, Event::Closed(_)));
+        if has_ended {
+            return Some(ms - 10_000);
+        }
+        player.hear(now, &mut gate, |_| {});
+        let bytes = if ms % 100 == 50 { 60 } else { random.usize(300..700) };
+        let message = (ms >= 5_000 && (ms % FRAME_EVERY_MS == 0 || bytes == 60)).then(|| vec![7; bytes]);
+        let earlier = gate.sent.len();
+        gate.speak(now, ms, message.as_deref(), SOUND, &mut random);
+        if ms >= 10_000 && gate.sent.len() > earlier {
+            if ms > lost_until && random.f64() < loss / run as f64 {
+                lost_until = ms + 25 * (run - 1);
+            }
+            gate.sent.pop_back_if(|(_, packet)| ms <= lost_until || packet.len() > most_bytes);
+        }
+        player.speak(now, ms, None, SOUND, &mut random);
+    }
+    None
+}
+
+/// The player then dials again, and gets a WebSocket, as no handshake of QUIC's can pass. They have 8.5 s to ask for what they lack.
+#[test]
+fn a_path_that_narrows_is_given_up_within_three_seconds() {
+    for (most_bytes, loss) in [200, 400, 500, 600].into_iter().flat_map(|it| [(it, 0.0), (it, 0.02)]) {
+        let after_ms = ended_after_ms(most_bytes, (loss, 1), 1);
+        assert!(!LEAN[0] || after_ms.is_some_and(|ms| ms < 3_000), "{most_bytes} bytes: {after_ms:?}");
+    }
+}
+
+#[test]
+fn a_path_that_loses_packets_of_every_length_is_kept() {
+    for (seed, loss) in (0..).zip([(0.05, 1), (0.3, 1), (0.5, 1), (0.3, 5), (0.5, 20), (0.3, 100)]) {
+        assert_eq!(ended_after_ms(1_200, loss, seed), None, "{loss:?}");
+    }
+}
+
 /// The work of reading a host's name grows with the square of its length.
 #[test]
 fn a_long_request_opens_no_session() {
@@ -194,57 +237,76 @@ fn a_long_request_opens_no_session() {
 }
 
 /// A download in the house adds `queue_ms` to the way down, over `growth_ms`. The line loses nothing, and has room for all.
-/// Each frame holds its own final tick and up to two that were asked for, by the rules of `Missed`. Gives those that never came.
+/// Each frame holds up to four fresh final ticks and two that were asked for, by the rules of `Missed`. While the path is full the gate
+/// sends one only when seven ticks wait. Gives those that never came.
 fn final_ticks_skipped(queue_ms: u64, growth_ms: u64) -> Vec<u64> {
     /// As `Missed::REACH`.
     const REACH: u64 = 256;
     let (start, mut random) = (Instant::now(), fastrand::Rng::with_seed(1));
     let (mut gate, mut player) = connect(start);
 
-    let words = |bytes: &[u8]| Vec::from_iter(bytes.as_chunks().0.iter().map(|&it| u64::from_le_bytes(it)));
+    let words = |bytes: &[u8]| {
+        Vec::from_iter(bytes.as_chunks().0.iter().map(|&it| u64::from(u16::from_le_bytes(it))))
+    };
+    let bytes = |ticks: &[u64]| Vec::from_iter(ticks.iter().flat_map(|&it| (it as u16).to_le_bytes()));
+    // Each with the fresh tick beside which it was sent.
+    let (mut resent, mut next_fresh) = (Vec::<(u64, u64)>::new(), 5_000 / FRAME_EVERY_MS);
     let (mut had, mut asked, mut asks_at) = (std::collections::BTreeSet::new(), Vec::new(), 0);
     let (up, mut allowance, mut nearly_forgotten) = (Path { one_way_ms: 10, ..SOUND }, 128_000, 128);
-    for ms in 0..30_000u64 {
+    for ms in 0..30_000 + queue_ms {
         let (now, tick) = (start + Duration::from_millis(ms), ms / FRAME_EVERY_MS);
         let down =
             Path { one_way_ms: 10 + queue_ms.min(ms.saturating_sub(10_000) * queue_ms / growth_ms), ..up };
         gate.hear(now, &mut player, |event| {
-            if let Event::Message(lacks, _) = event {
-                asked = words(lacks);
+            if let Event::Message(question, _) = event {
+                asked = words(question);
+                let newest = asked.remove(0);
+                resent.retain(|&(_, beside)| beside > newest);
+                asked.retain(|tick| resent.iter().all(|it| it.0 != *tick));
             }
         });
         player.hear(now, &mut gate, |event| {
             if let Event::Message(frame, _) = event {
-                had.extend(words(&frame[..24]));
+                let ticks = Vec::from_iter(words(frame).into_iter().take_while(|&tick| tick != 0));
+                if had.last().is_some_and(|newest| ticks[0] > newest + 1) {
+                    asks_at = asks_at.min(ms + 170);
+                }
+                had.extend(ticks);
             }
         });
-        let frame = (ms >= 5_000 && ms.is_multiple_of(FRAME_EVERY_MS)).then(|| {
+        let is_jammed = gate.host.connection.as_mut().is_some_and(|it| {
+            it.note_jam();
+            it.was_jammed
+        });
+        let is_due =
+            ms >= 5_000 && ms.is_multiple_of(FRAME_EVERY_MS) && (!is_jammed || next_fresh + 6 <= tick);
+        let frame = is_due.then(|| {
+            let mut ticks = Vec::from_iter((next_fresh..=tick).take(if is_jammed { 7 } else { 4 }));
+            next_fresh += ticks.len() as u64;
             asked.retain(|old| old + REACH >= tick);
             // 128 at once, and four a second. Then 128 more that are over 100 old.
             allowance = 128_000.min(allowance + 4 * FRAME_EVERY_MS);
             let mut again = || {
                 if allowance < 1_000 && nearly_forgotten > 0 {
-                    return asked
-                        .pop_if(|old| *old + 100 < tick)
-                        .inspect(|_| nearly_forgotten -= 1)
-                        .unwrap_or(tick);
+                    return asked.pop_if(|old| *old + 100 < tick).inspect(|_| nearly_forgotten -= 1);
                 }
                 let old = (allowance >= 1_000).then(|| asked.pop()).flatten();
-                old.inspect(|_| allowance -= 1_000).unwrap_or(tick)
+                old.inspect(|_| allowance -= 1_000)
             };
-            let ticks = [tick, again(), again()];
-            [ticks.map(u64::to_le_bytes).concat(), vec![0; 1_096]].concat()
+            for old in std::iter::from_fn(&mut again).take(if is_jammed { 0 } else { 2 }) {
+                ticks.push(old);
+                resent.push((old, next_fresh - 1));
+            }
+            ticks.resize(560, 0);
+            bytes(&ticks)
         });
         let newest = had.last().copied().unwrap_or(0);
         let lacks = (newest.saturating_sub(REACH).max(200)..newest).rev().filter(|it| !had.contains(it));
-        // The oldest that fit a packet.
-        let lacks = Vec::from_iter(lacks);
-        let lacks =
-            Vec::from_iter(lacks[lacks.len().saturating_sub(128)..].iter().flat_map(|it| it.to_le_bytes()));
-        let asks = !lacks.is_empty() && ms >= asks_at;
+        let question = Vec::from_iter([newest].into_iter().chain(lacks));
+        let asks = question.len() > 1 && ms >= asks_at;
         asks_at = if asks { ms + 10 + down.one_way_ms + 200 } else { asks_at };
         gate.speak(now, ms, frame.as_deref(), down, &mut random);
-        player.speak(now, ms, asks.then_some(&lacks), up, &mut random);
+        player.speak(now, ms, asks.then_some(&bytes(&question)), up, &mut random);
     }
     (200..800).filter(|tick| !had.contains(tick)).collect()
 }
@@ -283,17 +345,23 @@ fn a_queue_of_up_to_three_and_a_half_seconds_that_builds_up_within_five_costs_no
     }
 }
 
-/// What is left of bug 83: the window is probed again and again, and the last gap comes when the way is longest.
+/// The window is probed again and again, and the last gap comes when the way is longest.
 #[test]
-#[should_panic(expected = "never came")]
 fn a_queue_of_three_seconds_that_builds_up_over_eight_costs_no_final_tick() {
     let skipped = final_ticks_skipped(3_000, 8_000).len();
     assert!(skipped == 0, "{skipped} never came");
 }
 
-/// And this: the gate learns of the queue only after a round trip, and the player of the gap after another. By then it is out of reach.
 #[test]
-#[should_panic(expected = "never came")]
+fn a_queue_of_up_to_seven_seconds_costs_no_final_tick_however_quickly_it_builds_up() {
+    for queue_ms in [4_000, 7_000] {
+        let skipped = [1, 4_000, 10_000].map(|growth_ms| final_ticks_skipped(queue_ms, growth_ms).len());
+        assert_eq!(skipped, [0; 3], "{queue_ms} ms");
+    }
+}
+
+/// The gate learns of the queue only after a round trip, and the player of the gap after as long.
+#[test]
 fn a_queue_of_four_seconds_costs_no_final_tick() {
     let skipped = final_ticks_skipped(4_000, 1).len();
     assert!(skipped == 0, "{skipped} never came");

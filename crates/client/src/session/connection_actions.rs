@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::{Down, Malformed, Purpose, Reason, Seat, TICK, Ticket, Up, VERSION, envelopes};
+use quayside_wire::{Down, Malformed, Purpose, Reason, Seat, Ticket, Up, VERSION, envelopes};
 
 use super::inputs::Inputs;
 use super::old_seat::{Duty, OldSeat};
@@ -86,11 +86,10 @@ impl Session {
                 let has_raced = matches!(self.line, Line::Greeting { .. });
                 let call = self.standby.take(now, has_raced).expect("there is a standby to change to");
                 if connection_action == ConnectionAction::Move {
-                    // A partner starts at its next round, so the old gate is left one more.
-                    let hush_due = if call.is_seated() { now + TICK } else { now };
                     // The partner of an earlier gate would take that one for the gate which covers.
                     let may_cover = call.kind == Kind::AnyGate || call.watches;
-                    self.old_seat = Some(OldSeat::of_gate(hush_due, may_cover));
+                    // It is told with the hello. Both gates would send in full for as long as the program stalled between the two.
+                    self.old_seat = Some(OldSeat::of_gate(now, may_cover));
                 }
                 self.greet(now, call.word_due(now, round_trip, handshake_trips));
                 if let (Line::Greeting { takes_inputs, .. }, Some(inputs)) =

@@ -47,7 +47,11 @@ impl Finals {
         if self.missed.count() == 0 {
             (self.ask_from, self.awaited_until) = (NEVER, Duration::ZERO);
         } else if self.missed.newest > newest {
-            self.ask_from = self.ask_from.min(self.awaited_until.max(now + ASK_AFTER));
+            // A new gap waits for no reply, which a queue may hold up for seconds. The gate knows which ticks are still on their way.
+            let passed = (self.missed.newest.since(newest) - 1).min(u64::BITS.into());
+            let has_new_gap = u64::from(self.missed.lacks[0].trailing_zeros()) < passed;
+            let awaited_until = if has_new_gap { Duration::ZERO } else { self.awaited_until };
+            self.ask_from = self.ask_from.min(awaited_until.max(now + ASK_AFTER));
         }
     }
 
@@ -90,6 +94,22 @@ impl Finals {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_new_gap_is_asked_about_while_the_reply_about_an_old_one_is_awaited() {
+        let (mut finals, ms) = (Finals::after(Tick(3), None), Duration::from_millis);
+        let mut due_after = |at_ms, tick| {
+            let mut packet = Vec::new();
+            let scene = (Tick(tick), quayside_wire::Tier::Final { digest: Default::default() });
+            quayside_wire::FrameWriter::write_blank(Seat(0), [scene], &mut packet);
+            let frame = quayside_wire::envelopes(&packet).flatten().find_map(quayside_wire::Down::frame);
+            finals.on_frame(ms(at_ms), &quayside_wire::FrameReader::default().read(frame.unwrap()).unwrap());
+            let due = finals.due();
+            finals.write(ms(at_ms + 170), ms(4_000), Seat(0), &mut Vec::new());
+            due.as_millis()
+        };
+        assert_eq!([due_after(0, 5), due_after(200, 6), due_after(400, 8)], [170, 4_100, 570]);
+    }
 
     #[test]
     fn a_denial_of_a_tick_that_has_come_as_final_is_not_believed() {

@@ -298,7 +298,7 @@ fn a_newcomer_whom_a_partner_covers_leaves_only_a_gate_that_has_shown_them_nothi
         session.receive_from_standby(ms(620), &partners, |_| {}).unwrap();
         assert_eq!(session.connection_action(ms(620)), action);
         if action.is_some() {
-            assert_hushes_and_still_hears_its_old_gate(&mut session, ms(660));
+            assert_hushes_and_still_hears_its_old_gate(&mut session, ms(620));
         }
     }
 }

@@ -331,6 +331,17 @@ fn a_download_that_adds_up_to_three_and_a_half_seconds_costs_no_input() {
     assert_eq!(refusals, [0; 4], "inputs were refused");
 }
 
+/// An open bug: see `journal/bugs/bug-83-a-download-costs-final-ticks.md`.
+#[test]
+#[should_panic(expected = "the only open connection was hung up")]
+fn a_player_with_no_partner_keeps_their_connection_when_a_download_adds_four_seconds_at_once() {
+    let mut stage = Stage::joined(1, Link { loss: 0.0, ..usual(15) });
+    let attempt = stage.session.attempt();
+    stage.down_queue = seconds(4);
+    stage.play(seconds(3), 10);
+    assert_eq!(stage.session.attempt(), attempt, "the only open connection was hung up");
+}
+
 /// An open bug: see `journal/bugs/bug-a-sudden-download-costs-inputs.md`.
 #[test]
 #[should_panic(expected = "inputs were refused")]

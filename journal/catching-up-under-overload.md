@@ -63,3 +63,12 @@ The last run's computer was not quiet. In the first, the median round ended 167 
 
 We infer, and have not traced, that reading starves writing, which the simulator cannot show as it charges nothing for a read. An answer that waits for a slow round is overdue, so the client repeats the input and copies it to its partner.
 Then a queue forms, slices shrink to eight frames, and each turn reads for 4 ms. What to try next: send `Backlogged` with the frames of a gate whose partners are as slow, since that stops copies and most repeats; give frames a fixed share of each turn; and charge reads in the simulator.
+
+## Frames before reading
+
+That run was played again before these changes: 250 ticks were late, players went without one 560,780 times, and every player lost their gate, some twice. Each sent 38 packets a second, where 10 are inputs.
+
+- [One stall had shrunk every later slice](bugs/bug-one-stall-shrinks-slices-for-good.md) to eight frames. That was the larger part of "reading starves writing".
+- A thread whose round takes over 100 ms is *starved*. Its frames hold only the nearest and final ticks, its slices no longer give way to reading, and ticks that one packet cannot hold go in further ones.
+- A thread that is short of time sends lost ticks again, within its usual share of searches. It sent none, so every lost packet was a skipped tick.
+- A thread with no time to spare, whose partners have no room, says `Backlogged` with its frames. That stops copies and most repeats.

@@ -46,3 +46,5 @@ We did not trace which change did it, and a build a few commits earlier still ha
 So whether the first 24 show it is a toss of a coin at each deal, and their test is an expected failure again, which goes on through 240 more shows until one does. No test shows the late cue, as it would take hundreds of shows to be sure of one.
 
 **The large overruns** were [a replaced partner for which no room was left](bug-room-for-a-replaced-partner.md). About one show in twenty still passes the budget, by up to 9%.
+
+**Four more causes** were traced and mended: see [a budget that held by luck](../a-budget-that-held-by-luck.md), which also says what is left.

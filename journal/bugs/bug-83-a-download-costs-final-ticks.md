@@ -41,3 +41,24 @@ out of the thread's share, so [bug 73](bug-73-allowances.md) is no worse. Of 104
 
 **Review of the allowance.** On real processes, over WebSockets, ten players' lines stalled for 6.5 s, and one gate stood still meanwhile. With the gates of f0d449a0 each went without 31 to 44 final ticks, and with the fix without none. Its test fails without it. The change to the window was only read.
 A gate of e83258b does more than refuse the longer `Missed`: it closes with `Malformed`, and the client ends for good. All ten did, in two runs. So servers must be upgraded before clients.
+
+## The trickle is enough
+
+Every earlier fix shortened the time for which frames were dropped, or lengthened the time in which a player could ask. But a full path still takes five packets a second, and one packet holds seven final ticks. None need be dropped.
+
+| Tried, in the model | Ticks lost behind 3 s over 8 | 3.5 s over 8 | 4 s over 4 | 5 s over 4 | 6 s over 6 |
+|---|---|---|---|---|---|
+| A client asks about each new gap at once, and not a round trip after its last question | 0 | 38 | About 60 | About 100 | About 190 |
+| **And the transport tells the gate that the path is full. It then sends only final ticks, seven to a packet** | 0 | 0 | 0 | 0 | 0 |
+
+The model's run ended before its last ticks had arrived, which made 12 seem lost behind 4 s, 42 behind 5 and 73 behind 6. They are taken off the first row, and the run is now longer. So **most of the old loss behind a sudden 4 s was the test's own.**
+Keeping each player's encoded ticks until they are confirmed was not built. It needs a new confirmation, and memory that every player can claim.
+
+**Tests.** Both expected failures pass, as does `a_queue_of_up_to_seven_seconds_costs_no_final_tick_however_quickly_it_builds_up`. Their model of a gate and a client follows the new rules, which have tests of their own:
+`a_full_path_is_given_every_final_tick_in_under_five_packets_a_second_and_holds_up_no_other_player` and `a_new_gap_is_asked_about_while_the_reply_about_an_old_one_is_awaited`.
+On real processes, through a proxy that added 4.5 s over four, a Rust client lost 2 and 8 ticks before, and none in one run after. Frames there were small, and three gentler downloads cost nothing before either.
+
+**Cost.** While its path is full a player gets no provisional state, which was seconds old. A WebSocket has only the client's half of the fix.
+
+**Still open.** A player who has no partner takes a sudden queue of seconds for a dead gate, hangs up, and must shake hands through that queue. Behind 4 s one was away for 15 s, and never got 262 ticks (360 before).
+`a_player_with_no_partner_keeps_their_connection_when_a_download_adds_four_seconds_at_once` is expected to fail. The fix to try is to keep the old connection until another has opened.

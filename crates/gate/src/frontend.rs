@@ -141,13 +141,14 @@ impl Frontend {
         {
             player.silent = 0;
             player.heard.note(arrived);
-            if !player.meter.messages.take(now) {
+            if !paid.ride_with_inputs(envelope) && !player.meter.messages.take(now) {
                 return player.slow_down(now, &mut connections.outgoing);
             }
             // Nearly every message ends here, having needed nothing but its player.
             if let Some((_, inputs)) =
                 Up::inputs(envelope).filter(|&(body, _)| body == player.body && !player.is_spectator())
             {
+                *paid = Riders::of_inputs(seat);
                 let Some(config) = &context.config else { return };
                 return ingress.take_inputs(now, arrived, slot, inputs, config.terms.schedule, connections);
             }
@@ -500,6 +501,11 @@ impl Frontend {
         self.connections.for_players_on(connection, |player, count| {
             player.traffic.make_up_for(now, bytes.div_ceil(count))
         });
+    }
+
+    /// A connection's path is full, and takes only five packets a second. Or it has room again.
+    pub fn note_jam(&mut self, connection: ConnectionId, is_jammed: bool) {
+        self.connections.for_players_on(connection, |player, _| player.is_jammed = is_jammed);
     }
 
     pub fn status(&self) -> Status {

@@ -70,11 +70,27 @@ impl ConnectionMeter {
 pub struct Riders {
     seat: Seat,
     left: u8,
+    /// `Inputs` pay for the `Hedged` and the `FramesHeard` that follow them, which only set a field.
+    after_inputs: u8,
 }
 
 impl Riders {
     pub fn of_hello(seat: Seat) -> Riders {
-        Riders { seat, left: 2 }
+        Riders { seat, left: 2, after_inputs: 0 }
+    }
+
+    pub fn of_inputs(seat: Seat) -> Riders {
+        Riders { seat, left: 0, after_inputs: 2 }
+    }
+
+    /// Whether this message of a seated player is paid for by their inputs.
+    #[inline]
+    pub fn ride_with_inputs(&mut self, envelope: Envelope) -> bool {
+        let rides = self.after_inputs > 0
+            && envelope.seat == self.seat
+            && (Up::frames_heard(envelope).is_some() || matches!(Up::decode(envelope), Ok(Up::Hedged)));
+        self.after_inputs -= u8::from(rides);
+        rides
     }
 
     /// Whether this message is one of them.

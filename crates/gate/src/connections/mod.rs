@@ -293,7 +293,10 @@ impl Connections {
     pub fn pong(&mut self, outlet: Outlet, seat: Seat, pong: Pong, has_time: bool) {
         match self.players.slot_at(outlet.connection, seat).and_then(|slot| self.players.at(slot)) {
             Some(mut player) => {
-                if has_time || player.cold.pongs.take(pong.sent) {
+                // Ten a second would take a fifth of a full path, or of a gate's share of the lowest budget, and leave cues no room.
+                let has_room =
+                    !(player.is_jammed || (player.traffic.is_shared() && player.traffic.is_short()));
+                if (has_time && has_room) || player.cold.pongs.take(pong.sent) {
                     player.send(pong.sent, Down::Pong(pong), &mut self.outgoing)
                 }
             }

@@ -11,6 +11,7 @@ use quayside_world::Tick;
 use crate::peers::PeerTable;
 use crate::players::{Duty, Player};
 use crate::twin::Budget;
+use crate::view::Snapshots;
 
 /// By gate and [`Budget`].
 type Unfinished = BTreeMap<(GateId, usize), Tick>;
@@ -123,7 +124,12 @@ pub fn lease(player: &Player, now: Time, peers: &PeerTable) -> Time {
 }
 
 /// Points the player at the first tick that they are to be covered for, and returns the last.
-pub fn aim(player: &mut Player, peers: &PeerTable, unfinished: &Unfinished, newest: Tick) -> Option<Tick> {
+pub fn aim(
+    player: &mut Player,
+    peers: &PeerTable,
+    unfinished: &Unfinished,
+    (snapshots, newest): (&Snapshots, Tick),
+) -> Option<Tick> {
     let Duty::Cover(gate) = *player.duty else { return None };
     player.cold.orphanhood.review(peers.get(gate), player.heard.arrived());
     let run = match player.cold.orphanhood.since {
@@ -136,10 +142,13 @@ pub fn aim(player: &mut Player, peers: &PeerTable, unfinished: &Unfinished, newe
             *unfinished.get(&(gate, budget as usize)).unwrap_or(run.start())..=*run.end()
         }
     };
-    let next = player.sight.next_final.unwrap_or_default();
-    // Their own gate takes all of an earlier run to have been sent.
+    let mut next = player.sight.next_final.unwrap_or_default();
+    // Their own gate takes all of an earlier run to have been sent. But no fresh tick may wait for one that cannot be.
     if next <= player.cold.cover_through && player.cold.cover_through.next() < *run.start() {
-        return Some(player.cold.cover_through + player.ticks_behind());
+        if snapshots.finals_from(Some(next)).next().is_none_or(|it| it.tick <= player.cold.cover_through) {
+            return Some(player.cold.cover_through + player.ticks_behind());
+        }
+        next = player.cold.cover_through.next();
     }
     let start = *run.start() - player.ticks_behind();
     let first = if next <= player.cold.cover_through { next } else { next.max(start) };

@@ -97,6 +97,14 @@ impl FrameBuilder {
         (self.cells, self.is_only_finals) = (if with_grid { CELLS_PER_FRAME } else { 0 }, true);
     }
 
+    pub fn leave_out_the_farther(&mut self) {
+        self.allowed = 0;
+    }
+
+    pub fn takes_farther(&self) -> bool {
+        self.allowed > 0
+    }
+
     /// The least that a frame with the nearest is worth making for.
     pub const LEAST_BYTES: usize = NEAREST_BYTES;
 

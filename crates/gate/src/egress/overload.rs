@@ -19,6 +19,8 @@ const MOST_FOR_A_ROUND: u32 = 4;
 const CALM_AFTER_ROUNDS: u32 = 30;
 /// Beyond this, packets that hold only answers would leave too few for final state.
 const TOO_SLOW_FOR_LONE_ANSWERS: Duration = Duration::from_millis(60);
+/// A final tick comes at about 340 ms, and may wait for a whole round. Beyond this it is soon late (P4).
+const STARVED: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
 pub struct OverloadDetector {
@@ -121,6 +123,11 @@ impl OverloadDetector {
             longer if longer.max(before) >= TICK / 3 => Spare::Enough,
             _ => Spare::Plenty,
         }
+    }
+
+    /// Whether final ticks are in danger, so that frames hold only those and the nearest.
+    pub fn is_starved(&self, projected: Option<Duration>) -> bool {
+        projected.unwrap_or(self.last_rounds[1]) > STARVED
     }
 
     /// How busy the thread would be if it sent a frame in every tick, and not only as many as it has time for.

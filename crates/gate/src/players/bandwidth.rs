@@ -352,6 +352,11 @@ impl BandwidthBudget {
         if self.sharing == Sharing::Nothing && self.may_be_short() { self.depths()[1] + TRICKLE } else { 0 }
     }
 
+    /// Its bucket and its trickle. The full budget has its headroom for those.
+    fn for_a_third_gate(&self) -> usize {
+        if self.sharing == Sharing::Move && !self.is_full() { self.depths()[1] + TRICKLE } else { 0 }
+    }
+
     #[inline]
     fn for_stalls(&self) -> usize {
         if self.is_amid_stalls() { FOR_STALLS } else { 0 }
@@ -374,7 +379,8 @@ impl BandwidthBudget {
         };
         let (rates, depth) = match self.share {
             Share::Primary => {
-                ([self.whole_rate() + self.borrowed(), self.whole_rate() - backup], self.depths()[0])
+                let alone = self.whole_rate() + self.borrowed() - self.for_a_third_gate();
+                ([alone, self.whole_rate() - backup], self.depths()[0])
             }
             Share::Backup => ([backup, TRICKLE], backup_depth),
         };

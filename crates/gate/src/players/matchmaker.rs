@@ -52,7 +52,7 @@ impl Matchmaker {
             return false;
         }
         // The directors pass over a gate only once it is slow. Until then it is given nobody, and nobody is left between it and a thread that is behind too.
-        let fit = self.peers.iter().filter(|peer| is_fit(peer));
+        let fit = self.peers.iter().filter(|peer| is_fit(peer) && !partnership.has_no_room_for(peer));
         let have_most_room =
             2 * fit.clone().filter(|peer| peer.has_room).count() >= fit.clone().count().max(1);
         let has_room = |gate| self.peers.get(gate).is_some_and(|peer| peer.has_room || !peer.is_regular);

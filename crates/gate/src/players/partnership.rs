@@ -128,10 +128,9 @@ impl Partnership {
     pub fn name(&mut self, peer: Option<&PeerState>, peers: &PeerTable) {
         if !peer.is_some_and(|peer| self.holds_with(peer)) {
             self.has_another |= self.is_in_use();
-            if self.is_ready() {
-                // One that is not heard may still be sending. A low budget has no room to spare for that, and goes by the player's word.
-                let former = self.peer(peers).filter(|it| !(it.is_away && self.is_impatient));
-                self.former = former.map(|it| Former::Partner(it.gate));
+            // The player may have reached one whose state is not known yet, and one that is not heard may still be sending.
+            if self.is_ready() || (self.former.is_none() && self.state != Some(PartnerState::Unreachable)) {
+                self.former = self.peer(peers).map(|it| Former::Partner(it.gate));
             } else if self.serial > 0 && self.former.take_if(|it| matches!(it, Former::Gate(_))).is_some() {
                 self.has_another = true;
             }
@@ -186,6 +185,12 @@ impl Partnership {
     #[inline]
     pub fn is_changing(&self, now: Time) -> bool {
         self.has_another || now < self.has_another_until || self.former.is_some()
+    }
+
+    /// Whether this partner would be a third gate that sends, for which a low budget has no room.
+    pub(super) fn has_no_room_for(&self, peer: &PeerState) -> bool {
+        let is_covering = peer.quiet_until[Budget::Tight as usize] == Time::default();
+        self.is_impatient && is_covering && (self.has_another || self.former.is_some())
     }
 
     /// Until when every other gate that has the player has promised to send them nothing.

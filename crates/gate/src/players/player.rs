@@ -5,7 +5,9 @@ use std::ops::{Deref, DerefMut};
 use quayside_cluster::protocol::ids::SessionKey;
 use quayside_cluster::protocol::lineage::Lineage;
 use quayside_cluster::token_bucket::TokenBucket;
-use quayside_wire::{Down, MAX_ANSWERS, MAX_DATAGRAM, NO_BODY, Numbering, TICK, Terms, Time, Watch, Welcome};
+use quayside_wire::{
+    Down, HEADER_BYTES, MAX_ANSWERS, MAX_DATAGRAM, NO_BODY, Numbering, TICK, Terms, Time, Watch, Welcome,
+};
 
 use super::answers::RecentAnswers;
 use super::bandwidth::{BandwidthBudget, Share, Sharing};
@@ -237,10 +239,13 @@ impl<'a> Player<'a> {
         }
     }
 
-    pub fn tell_of_backlog(&mut self, now: Time, outgoing: &mut Outgoing) {
-        if !self.is_covered_only() && self.cold.warnings.take(now) {
+    /// Returns how many bytes that may have taken.
+    pub fn tell_of_backlog(&mut self, now: Time, outgoing: &mut Outgoing) -> usize {
+        let is_due = !self.is_covered_only() && self.cold.warnings.take(now);
+        if is_due {
             self.send(now, Down::Backlogged { for_ms: 1_000 }, outgoing);
         }
+        usize::from(is_due) * (HEADER_BYTES + size_of::<u16>())
     }
 
     /// No fewer than the next message of answers would take, unless the answers are to numbers or ticks that

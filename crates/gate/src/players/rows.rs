@@ -41,6 +41,8 @@ pub struct Link {
     pub owed_by: Time,
     /// In the last round, its traffic had nothing to spare.
     pub over_pace: bool,
+    /// Its path is full, and takes only five packets a second.
+    pub is_jammed: bool,
     /// Their last inputs went to both of their gates at once, and the partner is to answer them.
     pub is_hedged: bool,
     /// The last that has come. It waits here for the next frame, as an input reads this row anyway.
@@ -63,6 +65,7 @@ impl Link {
             next_frame: Time::default(),
             owed_by: Time::NEVER,
             over_pace: false,
+            is_jammed: false,
             is_hedged: false,
             receipt: FrameReceipt::default(),
         }

@@ -179,3 +179,22 @@ fn a_resume_that_is_not_repeated_is_not_asked_for_again_and_again() {
     rig.run(ms(300));
     assert_eq!(rig.gate.players(), 1);
 }
+
+/// A far player who acts 60 times a second sends each input twice, and is hedging.
+#[test]
+fn hedged_and_frames_heard_ride_free_with_inputs_and_only_with_those() {
+    let is_slowed_down = |messages: &[Up]| {
+        let mut rig = super::small_venue();
+        rig.admit([1]);
+        for nth in 0..600 {
+            let mut packet = Vec::new();
+            super::inputs::input(1, 1 + nth / 2, rig.tick()).encode(Seat(0), &mut packet);
+            messages.iter().for_each(|message| message.encode(Seat(0), &mut packet));
+            rig.gate.frontends[0].received(rig.now, rig.now, crate::ConnectionId(1), &packet);
+            rig.run(ms(25) / 3);
+        }
+        rig.heard(1).any(|(_, message)| matches!(message, quayside_wire::Down::SlowDown { .. }))
+    };
+    assert!(!is_slowed_down(&[Up::Hedged, Up::FramesHeard(Default::default())]));
+    assert!(is_slowed_down(&[Up::Hedged, Up::Hedged, Up::Hedged, Up::Hedged]));
+}

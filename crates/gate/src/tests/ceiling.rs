@@ -362,6 +362,21 @@ fn a_partners_thread_that_has_slept_through_two_stalls_covers_both() {
     assert_consecutive(&Vec::from_iter(&pair.finals(0, 2) | &pair.finals(1, 2)), 50);
 }
 
+/// The partner takes on ticks that its indexer has only once they are too old to send.
+#[test]
+fn a_partner_that_could_not_send_what_it_had_taken_on_covers_the_next_failure() {
+    let mut pair = Pair::new();
+    pair.gates[0].starved_until = pair.now() + ms(110);
+    pair.gates[1].gate.indexer_waits_until = pair.now() + ms(700);
+    pair.run(ms(2_000));
+    pair.gates.iter_mut().for_each(|rig| rig.packets.clear());
+    pair.gates[0].starved_until = pair.now() + ms(2_000);
+    pair.run(ms(1_500));
+    for player in players() {
+        assert_consecutive(&Vec::from_iter(pair.finals(1, player)), 40);
+    }
+}
+
 #[test]
 fn a_thread_that_loses_half_its_time_makes_up_for_it_and_passes_no_ceiling_as_that_begins_and_ends() {
     let (mut pair, mut random, mut stormy_bytes) = (Pair::new(), Rng::with_seed(4), 0);

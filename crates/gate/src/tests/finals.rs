@@ -15,6 +15,7 @@ use super::crowd::Crowd;
 use super::frames::{assert_consecutive, final_ticks};
 use super::rig::{Rig, SCHEDULE, ms};
 use super::small_venue;
+use crate::ConnectionId;
 
 /// Two lots, side by side, and a player of the western one who stands at the cut.
 fn at_the_cut() -> (Rig, u32) {
@@ -137,8 +138,8 @@ fn a_final_tick_waits_half_a_tick_at_most_wherever_in_the_tick_it_comes_and_cost
     }
 }
 
-/// The path loses every longer datagram for 20 s, and the player asks for what they lack. Gives how many of the first 300 ticks never come.
-fn lost_on_a_path_of(mtu: usize) -> usize {
+/// The path loses every longer datagram for so long, and the player asks for what they lack. Gives how many of the first 300 ticks never come.
+fn lost_on_a_path_of(mtu: usize, seconds: usize) -> usize {
     const HEADERS: usize = 60;
     let crowd = Crowd { performers: 16, ..Crowd::scattered(1, 1, &[(3_000, [2.0, 2.0, 60.0, 60.0])]) };
     let (mut rig, player) = (Rig::new(crowd, 2), 100);
@@ -146,11 +147,11 @@ fn lost_on_a_path_of(mtu: usize) -> usize {
     rig.run(ms(1000));
     let last = final_ticks(&rig, player).into_iter().max().unwrap();
     let (mut missed, mut lost) = (Missed::of(last, 0), BTreeSet::from_iter((1..=300).map(|nth| last + nth)));
-    for _ in 0..200 {
+    for tenth in 0..200 {
         rig.packets.clear();
         rig.say(player, Seat(0), Up::Missed(missed));
         rig.run(ms(100));
-        rig.packets.retain(|(.., packet)| packet.len() + HEADERS <= mtu);
+        rig.packets.retain(|(.., packet)| packet.len() + HEADERS <= mtu || tenth >= 10 * seconds);
         for tick in final_ticks(&rig, player) {
             missed.receive(tick);
             lost.remove(&tick);
@@ -161,14 +162,31 @@ fn lost_on_a_path_of(mtu: usize) -> usize {
 
 #[test]
 fn the_narrowest_path_that_quic_allows_loses_no_final_tick() {
-    assert_eq!(lost_on_a_path_of(1_228), 0);
+    assert_eq!(lost_on_a_path_of(1_228, 20), 0);
 }
 
-/// An open bug: see `journal/bugs/bug-a-path-that-narrows.md`.
+/// The transport ends such a connection within 3 s, and the player goes on over a WebSocket.
 #[test]
-#[should_panic(expected = "final ticks never came")]
 fn a_path_that_narrows_to_500_bytes_loses_no_final_tick() {
-    assert_eq!(lost_on_a_path_of(500), 0, "final ticks never came");
+    assert_eq!(lost_on_a_path_of(500, 3), 0, "final ticks never came");
+}
+
+#[test]
+fn a_full_path_is_given_every_final_tick_in_under_five_packets_a_second_and_holds_up_no_other_player() {
+    let crowd = Crowd { performers: 16, ..Crowd::scattered(1, 1, &[(3_000, [2.0, 2.0, 60.0, 60.0])]) };
+    let (mut rig, player) = (Rig::new(crowd, 2), 100);
+    rig.admit([player]);
+    rig.run(ms(1_000));
+    rig.packets.clear();
+    rig.run(ms(100));
+    let before = rig.packets.len();
+    rig.gate.frontends[0].note_jam(ConnectionId(player.into()), true);
+    rig.run(ms(10_000));
+    assert!(rig.packets.len() - before < 45, "{} packets", rig.packets.len() - before);
+    assert!(rig.gate.frontends[0].status().sent + 11 >= rig.tick(), "partners would cover everyone");
+    rig.gate.frontends[0].note_jam(ConnectionId(player.into()), false);
+    rig.run(ms(200));
+    assert_consecutive(&final_ticks(&rig, player), 308);
 }
 
 /// It cannot dial the gate, but it can answer on the gate's own connection.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quayside_wire::{Down, Seat, Tier, Turnaway};
+use quayside_wire::{Down, Missed, Seat, Tier, Turnaway, Up};
 
 use super::crowd::Crowd;
 use super::frames::{assert_consecutive, assert_within_the_traffic, final_ticks};
@@ -85,6 +85,56 @@ fn a_gate_that_stays_overloaded_still_catches_up_on_final_ticks() {
             );
         }
     }
+}
+
+/// Each packet takes so long that a round takes six ticks, and the player has lost one frame.
+#[test]
+fn a_starved_gate_sends_only_the_nearest_and_skips_no_final_tick_not_even_one_that_was_lost() {
+    let mut rig = overloaded_and_stalled(ms(2));
+    let had = final_ticks(&rig, 70_051);
+    rig.say(70_051, Seat(0), Up::Missed(Missed::of(had[had.len() - 1], 0b111_1000)));
+    rig.packets.clear();
+    rig.run(ms(2_000));
+    let mut ticks = final_ticks(&rig, 70_051);
+    let again = Vec::from_iter(ticks.extract_if(.., |tick| had.contains(tick)));
+    assert_eq!(again.len(), 4, "lost ticks were not sent again");
+    assert_consecutive(&[had, ticks].concat(), 140);
+    assert!(rig.scenes(70_051).all(|(_, scene)| scene.tier != Tier::Farther));
+    assert!(rig.heard(70_051).any(|(_, it)| matches!(it, Down::Backlogged { .. })));
+}
+
+#[test]
+fn frames_that_endanger_final_ticks_do_not_give_way_to_packets_that_wait_to_be_read() {
+    let mut rig = on_a_very_slow_machine(12);
+    rig.packet_cost = ms(2) / 5;
+    rig.run(ms(1000));
+    let mut turn = || {
+        let began = rig.now;
+        rig.gate.frontends[0].received(began, began - ms(20), ConnectionId(1), &[]);
+        rig.run(ms(1) / 1000);
+        rig.now.since(began)
+    };
+    let longest = (0..200).map(|_| turn()).skip(5).max().unwrap();
+    assert!(longest > ms(6), "{longest:?}");
+}
+
+#[test]
+fn slices_grow_again_after_a_stall_in_the_midst_of_one() {
+    let mut rig = Rig::new(Crowd::scattered(13, 1, &[(500, [2.0, 2.0, 20.0, 20.0])]), 2);
+    rig.admit(1..=500);
+    let mut most_in_a_turn = |packet_cost, span| {
+        let (end, mut most) = (rig.now + span, 0);
+        rig.packet_cost = packet_cost;
+        while rig.now < end {
+            rig.packets.clear();
+            rig.run(ms(1) / 1000);
+            most = rig.packets.len().max(most);
+        }
+        most
+    };
+    assert!(most_in_a_turn(ms(1), ms(40)) >= 100, "no slice stalled");
+    most_in_a_turn(ms(1) / 50, ms(200));
+    assert_eq!(most_in_a_turn(ms(1) / 50, ms(70)), 128);
 }
 
 fn on_a_very_slow_machine(seed: u64) -> Rig {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quayside_wire::{Answer, Pong, Refusal, Time};
 use serde::{Deserialize, Serialize};
 
-use super::distance::{Distance, NEAR};
+use super::distance::{Distance, NEAR, TOGETHER};
 use super::offset::{Offset, Trips};
 
 /// Assumed of every path, since a few samples can agree by chance.
@@ -28,11 +28,19 @@ pub struct Sample {
     tardiness: i64,
     /// By how much a queue made the way up longer than the way down, or 0.
     pub skew: i64,
+    /// Only a newcomer's. The gate answered it along with the ping before, which left well before it: one stall has let both go.
+    pub was_held: bool,
+    /// The same of the next. That one has waited less, and so tells more of the path.
+    is_outdone: bool,
 }
 
 impl Sample {
     pub fn round_trip(self) -> i64 {
         self.up + self.down
+    }
+
+    fn answered(self) -> i64 {
+        self.under_way.1 - self.down
     }
 
     /// The sample with both ways as long as its way up, since only the way up makes a player far.
@@ -80,6 +88,11 @@ pub struct Clock {
     /// The echo and the tardiness of the latest pings that were tardy at all.
     tardy: VecDeque<(u64, Duration)>,
     first_heard: Option<Duration>,
+    last_heard: Option<Duration>,
+    /// When it first pinged at ease. Until then the player is a newcomer.
+    first_at_ease: Option<Duration>,
+    /// For how long pongs have been coming, but for the gate's stalls.
+    listened: Duration,
     /// The first pongs have all come.
     has_begun: bool,
     /// A quick frame or answer has shown a short path. That holds until a slow pong comes after this time: silence says nothing against it.
@@ -122,6 +135,8 @@ impl Clock {
     const PROMPT_WITHIN: Duration = Duration::from_millis(500);
     /// A newcomer who may be far waits up to this long to be sure, or their first inputs would be late.
     const SURE_WITHIN: Duration = Duration::from_millis(1_500);
+    /// A silence teaches nothing, so no more of one counts towards that.
+    const LONGEST_COUNTED: Duration = Duration::from_millis(300);
     const BORNE_OUT_WITHIN: Duration = Duration::from_secs(5);
     const CLOSEST_PINGS: Duration = Duration::from_millis(30);
     const MOST_FOR_A_BUSY_GATE_US: i64 = 66_000;
@@ -205,6 +220,10 @@ impl Clock {
             && now >= self.last_ping + Self::CLOSEST_PINGS
     }
 
+    pub fn note_at_ease(&mut self, now: Duration) {
+        self.first_at_ease.get_or_insert(now);
+    }
+
     /// Gives the echo for a ping that is sent `now`.
     pub fn ping(&mut self, now: Duration, tardiness: Duration) -> u64 {
         self.last_ping = now;
@@ -224,7 +243,16 @@ impl Clock {
         let tardy = self.tardy.iter().find(|&&(echo, _)| echo == pong.echo);
         let tardiness = tardy.map_or(0, |it| micros(it.1.as_micros() as u64));
         let under_way = (micros(pong.echo), micros(now.as_micros() as u64));
-        let sample = Sample { up, down, under_way, wait, tardiness, skew: 0 };
+        let mut sample =
+            Sample { up, down, under_way, wait, tardiness, skew: 0, was_held: false, is_outdone: false };
+        // A newcomer has few other samples, so one stall would pass for their line's jitter. Later it must, as a line
+        // that keeps stalling would otherwise pass for a longer one.
+        let is_a_newcomers = self.first_at_ease.is_none_or(|at| pong.echo < at.as_micros() as u64);
+        if let Some(last) = self.samples.back_mut().filter(|_| is_a_newcomers) {
+            sample.was_held = sample.answered().abs_diff(last.answered()) < TOGETHER.as_micros() as u64
+                && under_way.0 >= last.under_way.0 + Self::CLOSEST_PINGS.as_micros() as i64;
+            last.is_outdone |= sample.was_held;
+        }
 
         if self.may_span_a_stop(now, sample) {
             return;
@@ -262,7 +290,10 @@ impl Clock {
         let distance = self.distance.insert(distance);
         let (is_far, is_in_doubt) = (distance.is_far(), distance.is_in_doubt());
         let first_after = if is_in_doubt { Self::SURE_WITHIN } else { Self::FIRST_AFTER };
-        if self.estimate.is_some() || now >= *self.first_heard.get_or_insert(now) + first_after {
+        self.first_heard.get_or_insert(now);
+        let silence = self.last_heard.replace(now).map_or(Duration::ZERO, |last| now.saturating_sub(last));
+        self.listened += silence.min(Self::LONGEST_COUNTED);
+        if self.estimate.is_some() || self.listened >= first_after {
             self.estimate = Some(self.reckon(offset, is_far));
         }
     }
@@ -317,28 +348,21 @@ impl Clock {
 
     /// The quickest of some trips on this path, and how much slower the others are.
     fn spread(&self, trip: fn(Sample) -> i64) -> (i64, i64) {
-        self.spread_of(self.on_this_path, trip)
+        spread_of(self.path().map(trip))
     }
 
-    fn spread_of(&self, latest: usize, trip: fn(Sample) -> i64) -> (i64, i64) {
-        let count = latest.min(self.on_this_path);
-        let mut trips = [0; Self::KEPT];
-        trips.iter_mut().zip(self.path()).for_each(|(slot, sample)| *slot = trip(sample));
-        let trips = &mut trips[..count];
-        trips.sort_unstable();
-        // One ping that was held up says little about the next packet, so the median bounds the spread.
-        (trips[0], (trips[count - 1] - trips[0]).min(3 * (trips[count / 2] - trips[0]) + LEAST_JITTER_US))
-    }
-
+    /// Among so many of the latest samples. What one stall has let go counts once.
     fn jitter_of(&self, latest: usize) -> i64 {
-        let (up, down) = (self.spread_of(latest, |it| it.up), self.spread_of(latest, |it| it.evened().down));
+        let samples = self.path().filter(|it| !it.is_outdone).take(latest);
+        let (up, down) =
+            (spread_of(samples.clone().map(|it| it.up)), spread_of(samples.map(|it| it.evened().down)));
         up.1.max(down.1).max(LEAST_JITTER_US)
     }
 
     /// What may have been added to every trip. A computer that stalls now and then adds nothing to the quickest, so
     /// the median bounds this too.
     fn always_busy(&self) -> i64 {
-        let latest = self.samples.iter().rev().take(Self::ENOUGH);
+        let latest = self.samples.iter().rev().filter(|it| !it.is_outdone).take(Self::ENOUGH);
         let mut delays = Vec::from_iter(latest.map(|it| it.wait + it.tardiness / 2));
         delays.sort_unstable();
         self.busy().min(4 * delays[delays.len() / 2])
@@ -427,6 +451,16 @@ impl Clock {
     }
 }
 
+/// The quickest of some trips, and how much slower the others are.
+fn spread_of(trips: impl Iterator<Item = i64>) -> (i64, i64) {
+    let mut slots = [0; Clock::KEPT];
+    let count = slots.iter_mut().zip(trips).map(|(slot, trip)| *slot = trip).count();
+    let trips = &mut slots[..count];
+    trips.sort_unstable();
+    // One ping that was held up says little about the next packet, so the median bounds the spread.
+    (trips[0], (trips[count - 1] - trips[0]).min(3 * (trips[count / 2] - trips[0]) + LEAST_JITTER_US))
+}
+
 /// Cut off far beyond any real time, and where no sum of a few overflows.
 fn micros(time: u64) -> i64 {
     time.min(1 << 56) as i64
@@ -438,6 +472,36 @@ mod tests {
     use quayside_world::Tick;
 
     use super::*;
+
+    /// What a newcomer's estimates say of being far, one for each pong, if their gate stops for a while. Over TCP the gate
+    /// knows only when the last of the pings that it then reads arrived.
+    fn far_behind_a_stall(way_ms: u64, stall: std::ops::Range<u64>, is_tcp: bool) -> Vec<bool> {
+        let terms = Terms { version: 1, schedule: Schedule { tick: Tick(1), starts: Time(0) }, venue: 0 };
+        let (ms, mut clock) = (Duration::from_millis, Clock::default());
+        let last_held = (stall.end - way_ms - 1) / 100 * 100 + way_ms;
+        let estimates = (0..8_000).step_by(100).filter_map(|left| {
+            let came = left + way_ms;
+            let is_held = stall.contains(&came);
+            let stamped = if is_held && is_tcp { last_held } else { came };
+            let read = if is_held { stall.end } else { came };
+            let (received, sent) = (Time(1 << 50) + ms(stamped), Time(1 << 50) + ms(read));
+            let echo = clock.ping(ms(left), Duration::ZERO);
+            clock.learn(ms(read + way_ms), &Pong { echo, received, sent, terms });
+            clock.estimate().map(|it| it.is_far)
+        });
+        estimates.collect()
+    }
+
+    #[test]
+    fn a_newcomer_whose_gate_stalls_as_they_join_knows_from_the_first_whether_they_are_far() {
+        for (way_ms, is_tcp) in [245, 280].into_iter().flat_map(|way| [(way, false), (way, true)]) {
+            for (begins, lasts) in (0..3_000).step_by(70).flat_map(|at| [(at, 500), (at, 2_000)]) {
+                let said = far_behind_a_stall(way_ms, begins..begins + lasts, is_tcp);
+                let case = format!("{way_ms} ms away, stalled for {lasts} from {begins}, TCP: {is_tcp}");
+                assert!(said.len() > 40 && said.iter().all(|&it| it == (way_ms > 250)), "{case}: {said:?}");
+            }
+        }
+    }
 
     /// A ping is under way as the player's clock stops, and so seems to have been quicker than any can be.
     #[test]

@@ -28,7 +28,7 @@ const LASTING_RISE_US: i64 = 5_000;
 const STRETCH: Duration = Duration::from_secs(10);
 const JITTER_FADES_OVER: i64 = 32;
 /// Pongs that come closer together than this were let go by one stall, and count as one.
-const TOGETHER: Duration = Duration::from_millis(2);
+pub const TOGETHER: Duration = Duration::from_millis(2);
 /// More samples than these show nothing more.
 const PLENTY: i64 = 128;
 
@@ -97,6 +97,8 @@ pub struct Distance {
     rise: Option<Stretch>,
     /// The most of late. A few samples in a row often agree by chance, and one such moment would do.
     jitter: i64,
+    /// The same, before the last sample. One that a stall has held up is not remembered.
+    jitter_before: i64,
     last_heard: Duration,
     is_far: bool,
 }
@@ -113,6 +115,7 @@ impl Distance {
             stretches,
             rise,
             jitter,
+            jitter_before: jitter,
             last_heard,
             is_far,
         }
@@ -160,12 +163,19 @@ impl Distance {
         self.rise = is_slower.then(|| self.rise.unwrap_or(Stretch::new(now)).with(sample));
         let risen = self.rise.filter(|it| it.count >= PLAIN_AFTER && now >= it.began + PLAIN_FOR);
         let has_fallen = self.count > 0 && sample.round_trip() / 2 < self.way - LEAST_JITTER_US;
-        self.jitter = match risen {
+        if sample.was_held {
+            self.jitter = self.jitter_before;
+        }
+        self.jitter_before = self.jitter;
+        let jitter = match risen {
             Some(rise) => jitter_of(rise.count as usize),
             None if has_fallen => self.jitter,
             None => jitter_of(self.count as usize + 1).max(self.jitter - self.jitter / JITTER_FADES_OVER),
         };
-        let noise = Noise { jitter: self.jitter, busy };
+        if !sample.was_held {
+            self.jitter = jitter;
+        }
+        let noise = Noise { jitter, busy };
         let (present, heard_before) =
             (self.stretches[0].with(sample), std::mem::replace(&mut self.last_heard, now));
 

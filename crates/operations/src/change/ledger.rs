@@ -20,11 +20,12 @@ use serde::{Deserialize, Serialize};
 
 use super::decision::{Ballot, Outcome, tally};
 use super::line::Line;
-use super::orders::Change;
+use super::orders::{Change, SILENCE};
 use super::staging::Staging;
 
 /// For machines that were away when they ended.
 const REMEMBERED: usize = 32;
+const COPY: &str = "entry.json";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
@@ -56,6 +57,38 @@ impl Entry {
     pub fn is_checked(&self) -> bool {
         self.programs.is_some()
     }
+
+    /// Keeps all but the ballot among the staged files, in case the ledger is damaged. It goes with them.
+    pub fn copy_beside(&self, staging: &Staging) -> io::Result<()> {
+        let copy = Entry { ballot: Ballot::default(), ..self.clone() };
+        Files::real().replace(&staging.0.0.join(COPY), &serde_json::to_vec_pretty(&copy)?)
+    }
+
+    fn beside(staging: &Staging) -> Option<Entry> {
+        serde_json::from_slice(&std::fs::read(staging.0.0.join(COPY)).ok()?).ok()
+    }
+
+    /// None if no other machine could ever tell it.
+    fn await_outcome(mut self, staging: &Staging) -> Option<Entry> {
+        if !self.is_checked() {
+            // No machine is halted, and none votes to go, before all have passed their check.
+            self.ballot.learn(Some(Outcome::Back));
+            return Some(self);
+        }
+        let tls = keys::client_trusting(&[self.keys.clone(), staging.keys()]);
+        let tls = tls.or_else(|_| keys::client_trusting(std::slice::from_ref(&self.keys)));
+        let tls = tls.ok().filter(|_| self.change.voters.len() > 2)?;
+        tracing::warn!(
+            "the record of changes is damaged, so no part starts until the other machines have settled this: {}. If the world \
+             has been restored or upgraded since, move the folder `change` away",
+            self.change.what
+        );
+        while self.ballot.outcome.is_none() {
+            self.ballot.learn(ask_voters(&self.change, &tls));
+            std::thread::sleep(SILENCE / 10);
+        }
+        Some(self)
+    }
 }
 
 impl Ledger {
@@ -78,11 +111,12 @@ impl Ledger {
     }
 
     /// A machine with no record has no say in a vote, as after losing its disk. But one that may have promised to leave its
-    /// replicas halted must not start them.
+    /// replicas halted must not start them. It stays silent, as if it were dead, until the other voters have decided.
     fn set_aside(home: &Home, damage: &io::Error) -> anyhow::Result<Ledger> {
-        let (path, changes) = (Ledger::path(home), home.changes());
+        let (path, changes, staging) = (Ledger::path(home), home.changes(), Staging::of(home));
+        let open = Entry::beside(&staging).and_then(|it| it.await_outcome(&staging));
         ensure!(
-            !(home.halt_marker().exists() || Staging::of(home).0.disks().exists()),
+            open.is_some() || !(home.halt_marker().exists() || staging.0.disks().exists()),
             misuse!(
                 "{} is damaged ({damage}), and a switch was under way here. Keep {} as it is. Once `quayside status` shows that \
                  the switch has ended, move {} away, and start this machine with its latest bundle",
@@ -92,15 +126,21 @@ impl Ledger {
             )
         );
         let aside = unused(path.with_added_extension("damaged"));
-        Files::real()
-            .rename(&path, &aside)
-            .with_context(|| misuse!("cannot move {} aside", path.display()))?;
+        let mut ledger = Ledger::default();
+        // A crash must leave the damaged one or the new one.
+        let replaced = match open {
+            Some(_) => {
+                std::fs::hard_link(&path, &aside).and_then(|()| ledger.amend(home, |it| it.open = open))
+            }
+            None => Files::real().rename(&path, &aside),
+        };
+        replaced.with_context(|| misuse!("cannot move {} aside", path.display()))?;
         tracing::warn!(
             "the record of earlier changes is damaged ({damage}), and is kept as {}. If a change gave this machine another \
              program than the one that it is started with, start it with that",
             aside.display()
         );
-        Ok(Ledger::default())
+        Ok(ledger)
     }
 
     /// Nothing is changed unless it is synced.

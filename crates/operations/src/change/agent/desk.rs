@@ -361,6 +361,7 @@ impl Desk {
         let entry =
             Entry { change, ballot, keys, programs: None, halted: None, stop: None, is_measured: false };
         staging.begin(&self.home, &config, switches).inspect_err(|_| discard())?;
+        entry.copy_beside(&staging).inspect_err(|_| discard())?;
         ledger.amend(&self.home, |it| it.open = Some(entry)).inspect_err(|_| discard())?;
         self.memory().contact =
             Some(Contact { id, opened: Instant::now(), heard: Instant::now(), halted: None });
@@ -392,6 +393,7 @@ impl Desk {
         }
         staging.sync()?;
         let programs = Some((program, sha256(THIS_PROGRAM.as_ref())?, self.program.clone()));
+        Entry { programs: programs.clone(), ..self.being_staged(change.id)? }.copy_beside(staging)?;
         self.note(change.id, |entry| entry.programs = programs);
         Ok(self.ledger().amend(&self.home, |_| {})?)
     }

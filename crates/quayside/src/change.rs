@@ -7,6 +7,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
 use quayside_host::config::Resized;
+use quayside_host::files::Files;
 use quayside_host::{Config, misuse};
 use quayside_operations::change::{Conductor, LONGEST_STOP_S, Step, Wish, check_here};
 use quayside_server::Operator;
@@ -149,6 +150,9 @@ fn advise_on_gates(conductor: &Conductor, outstaying: &[Address]) -> Vec<String>
 fn change(conductor: Conductor, advice: &[String], dry_run: bool, yes: bool) -> anyhow::Result<bool> {
     advice.iter().for_each(|line| say(line));
     if conductor.differences().is_empty() {
+        if !dry_run {
+            tell_the_store(conductor.wanted())?;
+        }
         say("The cluster is as its file says, and runs this program.");
         return Ok(true);
     }
@@ -163,11 +167,13 @@ fn change(conductor: Conductor, advice: &[String], dry_run: bool, yes: bool) -> 
     }
     let began = Instant::now();
     let mut tell = |step| say(&format!("{:7.2} s  {}", began.elapsed().as_secs_f64(), describe(step)));
+    if conductor.keeps_less() && !dry_run {
+        let wanted = conductor.wanted();
+        Files::real().replace(&untold_retention(wanted), &serde_json::to_vec(&wanted.history)?)?;
+    }
     let stop = conductor.conduct(dry_run, &mut tell)?;
     if !dry_run {
-        if conductor.keeps_less() {
-            crate::claim::agree_to_its_retention(conductor.wanted())?;
-        }
+        tell_the_store(conductor.wanted())?;
         conductor.confirm()?;
     }
     say(&match stop {
@@ -176,6 +182,21 @@ fn change(conductor: Conductor, advice: &[String], dry_run: bool, yes: bool) -> 
         None => "Changed, with no stop.".into(),
     });
     Ok(true)
+}
+
+/// It holds a shorter `[history]` until the store has been told of that. Once the cluster has the file, a second run could not
+/// tell that the operator had asked for it, and a trial's file must not shorten the real store's.
+fn untold_retention(config: &Config) -> PathBuf {
+    config.path.with_added_extension("history")
+}
+
+fn tell_the_store(config: &Config) -> anyhow::Result<()> {
+    let note = untold_retention(config);
+    let Ok(untold) = std::fs::read(&note) else { return Ok(()) };
+    if serde_json::from_slice(&untold).ok() == Some(config.history) {
+        crate::claim::agree_to_its_retention(config)?;
+    }
+    Ok(Files::real().remove(&note)?)
 }
 
 /// A terminal that has gone is no reason to stop half way.

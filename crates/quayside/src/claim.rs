@@ -107,7 +107,7 @@ pub fn agree_to_its_retention(config: &Config) -> anyhow::Result<()> {
     let place = StorePlace::of(config)?;
     if Sharing::of(config, &place) == Sharing::Shared {
         History::open(&place).and_then(|history| history.agree_to(config.history)).with_context(|| {
-            format!("{place} has not been told of `[history]`; run `quayside claim` where it can be reached")
+            format!("{place} has not been told of `[history]`; mend that and run this again, or run `quayside claim` where it can be reached")
         })?;
     }
     Ok(())

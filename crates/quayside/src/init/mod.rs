@@ -78,7 +78,7 @@ pub struct Options {
     #[arg(long, value_name = "URL")]
     store: Option<String>,
     /// Have the archives delete history that is older than this, such as 12h or 30d [default: keep it all]
-    #[arg(long, value_name = "AGE")]
+    #[arg(long, value_name = "AGE", value_parser = unmistakable_age)]
     keep_history: Option<Age>,
     /// When a disk is full of history: `prune` deletes the oldest, and the show goes on. `wait` deletes nothing, and the show stops
     #[arg(long, value_name = "wait|prune", default_value = "wait")]
@@ -93,6 +93,16 @@ fn image(typed: &str) -> Result<String, &'static str> {
         Ok(typed.into())
     } else {
         Err("write it as in registry.example.com/quayside:1.2")
+    }
+}
+
+/// So few minutes may be meant as months, and what is deleted cannot be made again.
+fn unmistakable_age(text: &str) -> Result<Age, String> {
+    match text.strip_suffix('m').map(str::parse::<u32>) {
+        Some(Ok(count @ 1..=24)) => {
+            Err(format!("write {}d for {count} months, or {}s for {count} minutes", 31 * count, 60 * count))
+        }
+        _ => Ok(text.parse()?),
     }
 }
 

@@ -34,6 +34,7 @@ fn bad_usage_exits_2_and_says_what_to_change() {
         ("init --hosts a:22,b,c --out other", "no scheme or port"),
         ("init --hosts a,b --out other", "three machines"),
         ("init --hosts a,b,c --out show", "exists"),
+        ("init --hosts a,b,c --out other --keep-history 6m", "186d for 6 months, or 360s for 6 minutes"),
         ("up --nodes 0 --data d", "--nodes"),
         ("up --listen ::ffff:0.0.0.0 --data bad.toml/d", "one address of this computer"),
         ("up --listen 0.0.0.0 --data bad.toml/d", "one address of this computer"),

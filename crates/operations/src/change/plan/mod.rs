@@ -145,14 +145,21 @@ impl Plan {
     }
 
     fn can_carry_the_show(&self, parts: &[Address]) -> bool {
-        let steppers = parts.iter().filter(|it| matches!(it, Address::Sim(_) | Address::Archive(_)));
-        parts.iter().any(|it| matches!(it, Address::Gate(_)))
-            && parts.iter().any(|it| matches!(it, Address::Sim(_)))
-            && parts.iter().any(|it| matches!(it, Address::Director(_)))
-            && BTreeSet::from_iter(steppers.map(|it| self.old.parts[it].machine)).len() > 1
+        self.needs_met(parts).into_iter().all(|is_met| is_met)
     }
 
-    /// The file does not say which parts are drained or down. It is no fault to end parts of a show that has stopped anyway.
+    /// For each thing that a show needs, whether these parts have it.
+    fn needs_met(&self, parts: &[Address]) -> [bool; 4] {
+        let steppers = parts.iter().filter(|it| matches!(it, Address::Sim(_) | Address::Archive(_)));
+        [
+            parts.iter().any(|it| matches!(it, Address::Gate(_))),
+            parts.iter().any(|it| matches!(it, Address::Sim(_))),
+            parts.iter().any(|it| matches!(it, Address::Director(_))),
+            BTreeSet::from_iter(steppers.map(|it| self.old.parts[it].machine)).len() > 1,
+        ]
+    }
+
+    /// The file does not say which parts are drained or down. It is no fault to end parts of a kind of which none works anyway.
     pub fn check_others_take_over(&self, works: impl Fn(Address) -> bool + Sync) -> Result<(), Misuse> {
         let (mut stay, leave) = self.those_that_stay_and_leave();
         if self.switches || leave.is_empty() {
@@ -161,7 +168,7 @@ impl Plan {
         let working = at_once(self.old.parts.keys(), |&part| works(part).then_some(part));
         let working = Vec::from_iter(working.into_iter().flatten());
         let idle = Vec::from_iter(stay.extract_if(.., |it| !working.contains(it)));
-        match self.can_carry_the_show(&working) && !self.can_carry_the_show(&stay) {
+        match self.needs_met(&working).into_iter().zip(self.needs_met(&stay)).any(|(was, is)| was && !is) {
             true => Err(misuse!(
                 "too few other parts are ready to take over from {}; restart {} first, and see `quayside status`",
                 list(&leave),

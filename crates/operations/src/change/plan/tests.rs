@@ -247,6 +247,7 @@ fn no_part_is_ended_that_only_a_drained_or_dead_one_could_take_over_from() {
         let without = |down: &[&str]| plan.check_others_take_over(|part| !down.contains(&&*part.to_string()));
         assert!(without(&[]).is_ok() && without(&[gone]).is_ok() && without(&[gone, other]).is_ok());
         let refusal = without(&[other]).unwrap_err().to_string();
+        assert!(without(&[other, "director-0", "director-1", "director-2"]).is_err(), "with no director");
         assert!(refusal.contains(&format!("from {gone}; restart {other} first")), "{refusal}");
     }
 }

@@ -24,6 +24,11 @@ impl History {
         Ok(self.recorded_retention()?.unwrap_or_default())
     }
 
+    /// Whether it has history, and no word of how much of that is to be kept. An earlier release recorded none.
+    pub(crate) fn awaits_a_retention(&self) -> Result<bool, HistoryError> {
+        Ok(self.recorded_retention()?.is_none() && !self.is_empty()?)
+    }
+
     /// On an operator's word. They may be giving it because the store is full, and its reserve is for just that.
     pub fn agree_to(&self, retention: Retention) -> Result<(), HistoryError> {
         let bytes = sealed::write(&Record { history: retention });
@@ -33,7 +38,7 @@ impl History {
 
     /// For an archive of the live cluster, with what its file says. A store that has no record is new, or has just been taken
     /// over from an earlier release, perhaps by a trial. It takes no `keep_for` that that release cannot have been going by.
-    pub(super) fn offer_retention(&self, own: Retention) -> Result<(), HistoryError> {
+    pub(crate) fn offer_retention(&self, own: Retention) -> Result<(), HistoryError> {
         let recorded = self.recorded_retention()?;
         let agreed = match (recorded, own.keep_for) {
             (Some(recorded), _) => recorded.or_more(own),

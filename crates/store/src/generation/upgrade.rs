@@ -51,6 +51,8 @@ pub struct Upgraded {
     pub old_parts: PathBuf,
     /// What the operator must do before the new cluster's history is the live one.
     pub claim_step: Option<String>,
+    /// The history is on machines that are off, so nothing here shows whether the cluster has run since its folders were gathered.
+    pub is_unchecked: bool,
 }
 
 /// Fails if any part's folder needs an upgrade.
@@ -161,6 +163,7 @@ impl Upgrade<'_> {
         let is_shared = Sharing::of(&config, &place) == Sharing::Shared;
         if is_shared {
             self.check_claim(&store, stopped.lineage, old, &config)?;
+            self.check_may_prune(&store, &config)?;
         } else if self.take_over && !(is_on_one_host(&config) && is_on_loopback(&config)) {
             check_are_no_leftovers(old, &config)?;
         }
@@ -232,7 +235,17 @@ impl Upgrade<'_> {
         draft.sync()?;
 
         let (opens_after, old_parts) = (generation.tick(), self.folder.join(kept));
-        Ok(Upgraded { lineage, opens_after, bodies, account, earlier_build, old_parts, claim_step })
+        let is_unchecked = !stays && Sharing::of(&config, &place) == Sharing::Scattered;
+        Ok(Upgraded {
+            lineage,
+            opens_after,
+            bodies,
+            account,
+            earlier_build,
+            old_parts,
+            claim_step,
+            is_unchecked,
+        })
     }
 
     /// It goes on from the live line. With `--take-over`, a branch that these folders have opened becomes that.
@@ -249,6 +262,20 @@ impl Upgrade<'_> {
             );
             store.hand_copy_to(ours, false)?;
         }
+        Ok(())
+    }
+
+    /// The store takes the first `[history]` that it is offered. Snapshots of the machines pass for the original, and a
+    /// trial's file may keep less than the original's. Only the operator knows which this is.
+    fn check_may_prune(&self, store: &History, config: &Config) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            self.take_over || config.history.keeps_all() || !store.awaits_a_retention()?,
+            misuse!(
+                "`[history]` prunes the store {}, and the program that wrote that did not record whether it should. If this \
+                 is the live cluster, add --take-over. For a trial, give it a `store` of its own",
+                config.store
+            )
+        );
         Ok(())
     }
 
@@ -424,9 +451,14 @@ fn try_out(store: &History, bytes: usize) -> Result<(), HistoryError> {
 /// Gives the store the outboxes, and then to the new generation, which accepts no hole but those that are told of here.
 /// The outboxes go last, as they are what shows a second run that there is more to do.
 fn hand_over(store: &History, config: &Config, home: &Home, ours: &Lineage) -> Result<(), HistoryError> {
+    let is_shared = StorePlace::of(config).is_ok_and(|it| Sharing::of(config, &it) == Sharing::Shared);
     outboxes(config, home).try_for_each(|outbox| outbox.copy_to(store))?;
     for Hole { after, through } in store.pass_on_to(ours)? {
         tracing::warn!("the earlier history lacks ticks {} to {through}", after.next());
+    }
+    // Before anyone can edit the file.
+    if is_shared && store.awaits_a_retention()? {
+        store.offer_retention(config.history)?;
     }
     outboxes(config, home).try_for_each(|outbox| outbox.deliver(store))
 }

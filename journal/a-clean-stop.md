@@ -31,8 +31,8 @@ That left machines which are stopped one after another. The second took the log'
 | The log holds an entry that closes it | It would have to be opened again by whoever starts next, and is a stored format |
 | **A replica that has been asked to end, and finds that some group cannot do without it, tells all replicas so ten times a second** | Chosen. For a second after each such word, a replica's shell drops inputs, joins and calls. To the parts that is a lossy network, so neither they nor consensus change, and nothing needs undoing |
 
-The reason against the third option of the first table was that a leader cannot tell who is leaving. The one who leaves can: it marks itself, and then reads every replica's `/moves`. Of two that are stopped together, at least one sees the other.
-A replica counts as absent only if its monitor does not answer **and** its port refuses or none of its group has just heard it. Otherwise a starved monitor would cost a rolling restart 3 s of inputs. [At first a connection to its port decided](bugs/bug-a-stop-in-turn-leaves-ticks-unstored.md#one-bad-link-and-a-frozen-machine).
+The reason against the third option of the first table was that a leader cannot tell who is leaving. The one who leaves can: it marks itself, and then reads its group's `/moves`. Of two that are stopped together, at least one sees the other.
+A replica counts as absent only if its monitor does not answer **and** none of its group has just heard it. Otherwise a starved monitor would cost a rolling restart 3 s of inputs. [At first a connection to its port decided](bugs/bug-a-stop-in-turn-leaves-ticks-unstored.md#one-bad-link-and-a-frozen-machine).
 
 A supervisor gives its replicas and archives notice with SIGURG, which a part that is still starting ignores, and does the waiting as before. It also starts any archive of its own that has died.
 A part that gets SIGTERM without notice waits for itself, but only if history cannot be stored without it. So a rolling restart of such parts costs one look.

@@ -32,4 +32,25 @@ The leaver asks again once it has given up on the silent one, so that a machine 
 
 **Cost.** A second round of questions in each look that finds a silent replica. A replica that stalls for a second during another's stop now closes the log until a second after it is back.
 
-**What is left,** from reading the code, and with no test. A replica that is heard but cannot write counts as present. Two machines that stop together across a dead link do not learn that the other is going, so neither closes the log. A link that rejects connections looks like a dead machine.
+## More ways to misjudge a replica
+
+The first three were found by reading, and the rest by an independent test.
+
+| How it showed | Fix |
+|---|---|
+| Beside a replica that is heard but cannot write, the log was not closed | One whose disk refuses, or that is not yet trusted, does not count |
+| Two machines that stop together across a dead link each counted on the other | A leaver tells its group, which passes that on in `/moves` |
+| A firewall that rejects connections looked like a dead machine, so a stop closed the log | A port that refuses means absent only if the group no longer hears that replica half a second later |
+| After a `change` had given a group new ports, the others looked for it at the old ones, and closed the log for 3 to 5 s (SL2) | A leaver tries the file as it is now too |
+| A closed log still confirmed performers' cues, which the store then lacked (SL3) | It holds those back too |
+| With 16 shards, every leaver asked every replica ten times a second. Monitors fell behind, and the log was closed | A replica asks only its own group: 3 questions, not 54. Without a supervisor it asks 9 |
+
+**Tests.** `a_stop_closes_the_log_beside_a_replica_that_is_heard_but_cannot_write`, `a_replica_behind_a_firewall_or_a_dead_link_counts_unless_its_group_says_that_it_is_gone_or_going`, `a_closed_log_takes_nothing_that_would_be_confirmed` and `a_part_that_is_stopped_asks_no_more_in_a_cluster_of_many_shards`.
+
+**Cost.** A new inner message, `Going`. One look takes up to half a second longer if a replica has ended just before it.
+
+## The archives' machines first
+
+This stays open. With a copy on each machine no fix exists but one: every disk that holds the store is off, so the show must either confirm what is not stored, or stop.
+With a shared store, a machine of the log could in principle write to it. But it has neither the store's credentials nor a key that may read the other groups' logs, and [should not](../what-a-stolen-key-can-still-do.md).
+To stop the show whenever most archives have left cleanly would mend both. We did not, as nothing is lost: the replicated log has it all, the last supervisor says so, and the next start or an `upgrade` stores it. It would also turn the repair of two archive machines into an outage.

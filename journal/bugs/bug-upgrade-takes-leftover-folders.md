@@ -25,4 +25,16 @@ No lane gets a first state without two archives, so nobody joins and no input is
 
 **Cost.** The mistake now costs a second stop. The folders that last ran must have been kept, as the manual says, or else `restore` is needed.
 
-**What is left.** `upgrade` itself still exits 0. The control group of the generation that cannot open still confirms an operator's call, which is lost with it.
+## What such a generation still confirmed
+
+Its control group confirmed an operator's call, which was lost with it. By reading, an empty venue was worse: it has no first state to wait for, so it sealed ticks and let players in with no archive at all.
+
+**Fix.** A generation that has yet to seal a tick takes no call, and seals nothing, until two archives serve it. Any two of three copies include one with all that the log has dropped.
+`upgrade --take-over` also refuses while any replica of the cluster answers, which catches folders that were gathered from a running cluster.
+
+**Tests.** `a_new_generation_takes_no_call_and_seals_no_tick_until_the_archives_have_accepted_it`, and two more steps in the test above.
+
+**Cost.** An empty venue now needs two archives at its first start after an upgrade, a switch or a restore, as the manual always said. Calls wait for the opening too.
+
+**Why `upgrade` cannot refuse the rest.** Gather the folders, and then either leave the machines off, or run them and stop them again. The operator's machine has the same bytes in both cases, and no machine answers. So the command must do the same in both, and in the first it must succeed.
+To ask for the machines' copies of the history too would change nothing, as those can be as old. It now says that it has not checked this, and what will.

@@ -11,14 +11,15 @@ use quayside_cluster::protocol::finality::{CHECKPOINT_EVERY, Checkpoint, FullChe
 use quayside_cluster::protocol::history::HISTORY_CHECKPOINT_EVERY;
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::message::{
-    CheckpointPart, CheckpointSynced, FetchCheckpointPart, OpeningDerived, Receipt, SyncCheckpoint,
+    CheckpointPart, CheckpointSynced, ExactQuery, FetchCheckpointPart, OpeningDerived, Receipt,
+    SyncCheckpoint,
 };
 use quayside_cluster::protocol::packed::Packed;
 use quayside_cluster::{Address, Event, Layout, Outbox};
 use quayside_wire::Time;
 use quayside_world::{Body, Tick};
 
-use super::Job;
+use super::{EarlierTicks, Job};
 
 /// How many checkpoints are held in memory. One that is pushed out stays on disk.
 pub(super) const MOST_SLOTS: usize = 7;
@@ -31,6 +32,8 @@ const ASKS_BEFORE_THE_STORE: usize = 10;
 const ASKS_BEFORE_COMPUTING: usize = 25;
 /// A director asks several times in this span for each checkpoint that it has not given up.
 const WANTED_FOR: Duration = Duration::from_millis(300);
+/// After an opening. Players have all come back by then.
+const EARLIER_TICKS_KEPT_FOR: u64 = 60 * CHECKPOINT_EVERY;
 const OPENING_DIFFERS: &str = "this archive computes another first state for this generation than `upgrade` or `restore` \
     did. If no tick is final, stop the cluster and run `quayside upgrade --anew` on another machine than that ran on. \
     Otherwise this archive's machine is at fault";
@@ -51,6 +54,8 @@ pub(super) struct CheckpointStore {
     disk_busy: bool,
     disk_refuses: bool,
     history_checkpoint: Option<FullCheckpoint>,
+    /// Those that lead to the opening at this tick, as the log has it.
+    earlier: (Tick, EarlierTicks),
     next_wake: Time,
 }
 
@@ -105,6 +110,7 @@ impl CheckpointStore {
             disk_busy: false,
             disk_refuses: false,
             history_checkpoint: None,
+            earlier: Default::default(),
             next_wake: Time::NEVER,
         }
     }
@@ -151,9 +157,17 @@ impl CheckpointStore {
         }
     }
 
+    /// It is silent while it may yet come to have them.
+    pub fn tell_of_earlier_ticks(&self, gate: Address, query: ExactQuery, out: &mut Outbox<Job>) {
+        if self.earlier.0 > Tick::OPENING || !self.is_loading() {
+            out.send(gate, self.earlier.1.answer(query));
+        }
+    }
+
     pub fn derived(
         &mut self,
         FullCheckpoint { checkpoint: ours, lots }: FullCheckpoint,
+        earlier: EarlierTicks,
         out: &mut Outbox<Job>,
     ) {
         self.disk_busy = false;
@@ -165,7 +179,7 @@ impl CheckpointStore {
         if (ours.digest, &ours.lots) == (logged.digest, &logged.lots)
             && lots.iter().all(|(lot, bodies)| logged.has(hashes, *lot, bodies))
         {
-            *derived = Some(Derived::AsLogged(lots));
+            (*derived, self.earlier) = (Some(Derived::AsLogged(lots)), (ours.tick, earlier));
         } else {
             *derived = Some(Derived::Otherwise);
             out.note(Event::Alarm { tick: ours.tick, what: OPENING_DIFFERS.into() });
@@ -293,6 +307,9 @@ impl CheckpointStore {
 
     fn move_on(&mut self, now: Time, kept: Arc<Checkpoint>, hashes: LotHashes, out: &mut Outbox<Job>) {
         self.kept = kept.tick;
+        if self.kept > self.earlier.0 + EARLIER_TICKS_KEPT_FOR {
+            self.earlier.1 = EarlierTicks::default();
+        }
         // The one before stays in memory for a node whose cluster state is a moment older than ours.
         self.slots = self.slots.split_off(&(kept.tick - CHECKPOINT_EVERY));
         self.slots.entry(kept.tick).or_default().set_checkpoint(now, kept, hashes);

@@ -78,7 +78,7 @@ pub(super) struct HistoryWriter {
     /// By shard.
     sources: Vec<Source>,
     pub history_checkpoint: HistoryCheckpoint,
-    call_watcher: CallWatcher,
+    pub call_watcher: CallWatcher,
     next_wake: Time,
 }
 

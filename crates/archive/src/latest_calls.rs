@@ -7,7 +7,7 @@ use std::sync::Arc;
 use quayside_cluster::Outbox;
 use quayside_cluster::control_client::ControlClient;
 use quayside_cluster::protocol::address::ArchiveId;
-use quayside_cluster::protocol::calls::{Action, CallRecord};
+use quayside_cluster::protocol::calls::{CallRecord, UnsealedCalls};
 use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::history::Head;
 use quayside_cluster::protocol::lineage::Lineage;
@@ -36,11 +36,23 @@ pub(crate) struct CallWatcher {
     /// The first tick that it has not looked at.
     next: Tick,
     unstored: VecDeque<Arc<TickEvents>>,
+    /// Those of a later tick, which may not be sealed for long.
+    unsealed: Option<Arc<TickEvents>>,
+    has_news: bool,
 }
 
 impl CallWatcher {
     pub fn new(id: ArchiveId) -> CallWatcher {
-        CallWatcher { id, next: Tick::OPENING, unstored: VecDeque::new() }
+        CallWatcher { id, next: Tick::OPENING, unstored: VecDeque::new(), unsealed: None, has_news: false }
+    }
+
+    /// A tick's calls only grow in number.
+    pub fn hear(&mut self, UnsealedCalls { tick, calls }: UnsealedCalls) {
+        let known = self.unsealed.as_ref().map(|it| (it.tick, it.calls.len()));
+        if tick >= self.next && !calls.is_empty() && Some((tick, calls.len())) > known {
+            (self.unsealed, self.has_news) =
+                (Some(TickEvents { tick, calls, ..TickEvents::default() }.into()), true);
+        }
     }
 
     /// Gives the first tick whose events it still needs.
@@ -49,33 +61,19 @@ impl CallWatcher {
         self.unstored.retain(|it| it.tick > state.archived);
         let known = self.unstored.len();
         while let Some(TickEvents { tick, calls, .. }) = control.tick_events(self.next).map(|it| &**it) {
-            if calls.iter().any(is_about_access) {
+            if calls.iter().any(CallRecord::is_about_access) {
                 let calls = TickEvents { tick: *tick, calls: calls.clone(), ..TickEvents::default() };
                 self.unstored.push_back(calls.into());
             }
             self.next = tick.next();
         }
-        if self.unstored.len() > known {
+        self.unsealed.take_if(|it| it.tick < self.next);
+        if (std::mem::take(&mut self.has_news) && self.unsealed.is_some()) || self.unstored.len() > known {
             self.unstored.drain(..self.unstored.len().saturating_sub(MOST_TICKS));
-            let ticks = self.unstored.iter().cloned().collect();
+            let ticks = self.unstored.iter().chain(&self.unsealed).cloned().collect();
             let calls = LatestCalls { by: self.id, lineage: state.lineage, after: state.head, ticks };
             out.begin(Job::StoreCalls(Box::new(calls)));
         }
         self.next
     }
-}
-
-fn is_about_access(call: &CallRecord) -> bool {
-    use Action::*;
-    call.refused.is_none()
-        && matches!(
-            call.action,
-            Remove { .. }
-                | Ban { .. }
-                | Unban { .. }
-                | Appoint { .. }
-                | Dismiss { .. }
-                | Doors { .. }
-                | TicketKeys(_)
-        )
 }

@@ -5,6 +5,7 @@
 pub mod broadcast;
 mod checkpoint_store;
 mod copies;
+mod earlier_ticks;
 mod history_checkpoint;
 mod history_writer;
 mod latest_calls;
@@ -24,6 +25,7 @@ use bytes::Bytes;
 use checkpoint_store::CheckpointStore;
 use copies::Copies;
 pub use copies::{Freshness, Tend, Tended, Unbroken};
+pub use earlier_ticks::EarlierTicks;
 use history_writer::HistoryWriter;
 pub use history_writer::MOST_SEGMENTS;
 pub use latest_calls::LatestCalls;
@@ -123,7 +125,7 @@ pub enum Done {
     Loaded(Tick, Option<FullCheckpoint>),
     LoadedLast(Option<FullCheckpoint>),
     /// The answer to a `Load` or a `Rebuild` of a generation's first checkpoint: what this machine computes it to be.
-    Derived(FullCheckpoint),
+    Derived(FullCheckpoint, EarlierTicks),
     Discarded,
     CallsPassedOn,
     /// Nothing, if the disk refused.
@@ -278,6 +280,7 @@ impl Part for Archive {
                 }
             }
             Message::FetchCheckpointPart(fetch) => self.checkpoint_store.fetch_part(from, fetch, out),
+            Message::ExactQuery(query) => self.checkpoint_store.tell_of_earlier_ticks(from, query, out),
             Message::OpeningDerived(opening) => self.checkpoint_store.confirm_opening(opening.tick),
             Message::CallVerifiers(call) => self.verifier.hear_call(now, &call),
             Message::ResendReports(request) => self.verifier.resend(from, request, out),
@@ -288,6 +291,7 @@ impl Part for Archive {
             Message::AskToConfirm(ask) => {
                 self.history_writer.confirm(now, ask).into_iter().for_each(|it| out.send(from, it))
             }
+            Message::UnsealedCalls(calls) => self.history_writer.call_watcher.hear(calls),
             Message::Register(register) => self.history_writer.history_checkpoint.hear(register),
             Message::ControlUpdate(control_update) => {
                 self.verifier.hear_log(from, &control_update);
@@ -321,7 +325,7 @@ impl Part for Archive {
             Done::Saved { tick, synced } => self.checkpoint_store.saved(now, tick, synced, out),
             Done::Loaded(tick, full_checkpoint) => self.checkpoint_store.loaded(tick, full_checkpoint),
             Done::LoadedLast(full_checkpoint) => self.checkpoint_store.loaded_last(full_checkpoint),
-            Done::Derived(opening) => self.checkpoint_store.derived(opening, out),
+            Done::Derived(opening, earlier) => self.checkpoint_store.derived(opening, earlier, out),
             Done::Discarded | Done::CallsPassedOn => {}
             Done::Outbox(done) => self.outboxes.finish(now, done, out),
             Done::MarkSaved(mark) => self.mark.saved(mark),

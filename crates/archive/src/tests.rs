@@ -287,7 +287,9 @@ impl Rig {
                 machine.disk.extend((!machine.full).then_some((tick, full_checkpoint)));
                 Done::Saved { tick, synced: !machine.full }
             }
-            Job::Load(_) if machine.derives.is_some() => Done::Derived(machine.derives.clone().unwrap()),
+            Job::Load(_) if machine.derives.is_some() => {
+                Done::Derived(machine.derives.clone().unwrap(), Default::default())
+            }
             Job::Load(tick) => Done::Loaded(tick, machine.disk.get(&tick).cloned()),
             Job::LoadLast(tick) => {
                 Done::LoadedLast(machine.disk.range(..=tick).next_back().map(|it| it.1.clone()))

@@ -90,7 +90,9 @@ fn is_theirs_to_say(from: Address, to: Address, message: &Message) -> bool {
             (Address::Log(Group::Shard(theirs), _), Address::Log(Group::Shard(ours), _)) => theirs == ours,
             _ => true,
         },
-        Message::WallOffset(_) | Message::Excuse(_) | Message::SpectatorSeated(_) => from == to,
+        Message::WallOffset(_) | Message::Excuse(_) | Message::SpectatorSeated(_) | Message::LastTick(_) => {
+            from == to
+        }
         Message::Proposal(proposal) => proposer(proposal).includes(from),
         _ => true,
     }

@@ -301,6 +301,11 @@ const _: () = {
     );
 };
 
+// A stop.
+
+/// For how long a replica takes nothing new after a `Closing`. It then opens again by itself, as the stop may be off.
+pub const CLOSED_FOR: Duration = Duration::from_secs(1);
+
 // A player who is away.
 
 /// How often a frontend ages its seats. It counts these as seconds.

@@ -354,7 +354,8 @@ impl Frontend {
             (Address::Director(_), Message::Relief(relief)) => {
                 sessions.hear_relief(now, relief, connections);
             }
-            (_, Message::People(_) | Message::ExactReply(_)) if !context.may_serve() => {}
+            (_, Message::People(_) | Message::ExactReply(_) | Message::EarlierReply(_))
+                if !context.may_serve() => {}
             (_, Message::People(people)) => {
                 lookups.people.hear_control(now, people, &mut connections.players, &mut connections.outgoing);
             }
@@ -365,6 +366,9 @@ impl Frontend {
                     .inspect(|&present| _ = streams.hear(now, present, &streamed, performers));
             }
             (_, Message::ExactReply(reply)) => lookups.exact.hear(reply, context, connections),
+            (from, Message::EarlierReply(reply)) => {
+                lookups.exact.hear_archive(context.now, (from, reply), self.layout, connections)
+            }
             _ => {}
         }
     }
@@ -428,7 +432,7 @@ impl Frontend {
         }
         lookups.people.wake(now, *layout, out);
         cues.wake(*layout, out);
-        lookups.exact.wake(now, &cluster_state.assignment, context, connections, out);
+        lookups.exact.wake(now, (*layout, &cluster_state.assignment), context, connections, out);
     }
 
     fn sweep(&mut self, now: Time, out: &mut Out) {

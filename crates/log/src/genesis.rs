@@ -9,7 +9,7 @@ use quayside_cluster::protocol::assignment::{Assignment, LotAssignment};
 use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::finality::{Checkpoint, FootprintMap, FullCheckpoint, HORIZON};
-use quayside_cluster::protocol::history::{Head, Link};
+use quayside_cluster::protocol::history::{Head, Link, SEGMENT_TICKS};
 use quayside_cluster::protocol::ids::{AssignmentId, LotId};
 use quayside_cluster::protocol::lineage::Lineage;
 use quayside_cluster::protocol::message::LogEnd;
@@ -83,6 +83,25 @@ impl Remains {
         }
     }
 
+    /// For a generation that was told its last tick. If it has sealed just that tick's horizon, no later one can have been
+    /// final. Those in which nothing happens are dropped. A lapse may go with them, as the next generation's shard logs it again.
+    pub fn leave_out_the_horizon_after(&mut self, named: Tick) {
+        let Some((&sealed, _)) = self.tick_events.last_key_value() else { return };
+        let may_be_stored = named.0 / SEGMENT_TICKS < sealed.0 / SEGMENT_TICKS;
+        if sealed != named + HORIZON || may_be_stored || self.unsealed.is_some() {
+            return;
+        }
+        let is_quiet = |tick: Tick| {
+            self.tick_events.get(&(tick - 1)).is_some_and(|it| *self.tick_events[&tick] == quiet(it, tick))
+        };
+        let with_inputs = self.inputs.iter().filter(|(_, inputs)| !inputs.iter().all(Input::is_lapse));
+        let eventful = named.next().through(sealed).filter(|&tick| !is_quiet(tick));
+        let last = with_inputs.map(|(&tick, _)| tick).chain(eventful).fold(named, Tick::max);
+        self.inputs.split_off(&last.next());
+        self.tick_events.split_off(&last.next());
+        self.residents.programme.end_with(last.min(sealed));
+    }
+
     /// Once every log has been read: gives the generation's last tick. Calls and inputs may have been accepted for ticks whose
     /// events were never sealed. If its history `skips_idle_ticks`, it ends with one that is stored, and so accounts for those.
     pub fn conclude(&mut self, skips_idle_ticks: bool) -> Tick {
@@ -98,13 +117,7 @@ impl Remains {
     /// Nothing happens in a tick whose events were never sealed. None if the log no longer has it.
     pub fn events_of(&self, tick: Tick) -> Option<Arc<TickEvents>> {
         let (_, last) = self.tick_events.range(..=tick).next_back()?;
-        let quiet = || TickEvents {
-            tick,
-            plan: last.plan,
-            member_hashes: last.member_hashes.clone(),
-            ..TickEvents::default()
-        };
-        Some(if last.tick == tick { last.clone() } else { quiet().into() })
+        Some(if last.tick == tick { last.clone() } else { quiet(last, tick).into() })
     }
 
     /// The kept checkpoint, if these are its bodies as the log describes them.
@@ -146,6 +159,16 @@ impl Remains {
         (self.residents, self.legacy.control) = (state.residents(), Some(state));
         let Residents { memos, last_body, .. } = &mut self.residents;
         self.unsealed.iter().for_each(|tick_events| memos.follow(tick_events, *last_body));
+    }
+}
+
+/// The events of a tick in which nothing has happened since an earlier one.
+fn quiet(earlier: &TickEvents, tick: Tick) -> TickEvents {
+    TickEvents {
+        tick,
+        plan: earlier.plan,
+        member_hashes: earlier.member_hashes.clone(),
+        ..TickEvents::default()
     }
 }
 

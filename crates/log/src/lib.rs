@@ -39,7 +39,7 @@ use quayside_cluster::{Address, Event, Layout, Message, Outbox, Part};
 use quayside_consensus::{Consensus, Disk, DurableState, Holder, Store, ToApply};
 use quayside_wire::{TicketChecker, Time};
 use quayside_world::{TICKS_PER_SECOND, Venue};
-pub use shard::{Answered, ShardRemains};
+pub use shard::{Answered, MOST_TICKS_AHEAD, ShardRemains};
 use shard::{Seals, Shard};
 pub use stored::{Unreadable, check_entry, check_snapshot};
 use stored::{decode, encode};

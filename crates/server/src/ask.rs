@@ -53,7 +53,18 @@ impl Monitors {
 
     /// `line` is a method and a path. The token is sent as it is.
     pub fn ask(&self, part: Address, token: &str, line: &str) -> anyhow::Result<Vec<u8>> {
-        self.ask_with(PATIENCE, part, &format!("Bearer {token}"), line)
+        self.ask_within(PATIENCE, part, token, line)
+    }
+
+    /// The same, for an answer that may take long.
+    pub fn ask_within(
+        &self,
+        patience: Duration,
+        part: Address,
+        token: &str,
+        line: &str,
+    ) -> anyhow::Result<Vec<u8>> {
+        self.ask_with(patience, part, &format!("Bearer {token}"), line)
     }
 
     /// Makes an operator's call without sending their token.

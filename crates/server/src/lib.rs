@@ -19,6 +19,7 @@ pub mod shell;
 mod signals;
 mod stand_ins;
 mod stopping;
+mod store_probe;
 mod uptime;
 pub mod whereabouts;
 

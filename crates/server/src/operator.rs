@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use quayside_cluster::Address;
-use quayside_cluster::protocol::address::MachineId;
+use quayside_cluster::protocol::address::{Group, MachineId};
 use quayside_cluster::protocol::calls::{CallError, venue_version};
 use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::history::Link;
@@ -27,6 +27,7 @@ use crate::api::replies::{CurrentVenue, DoorsSet};
 use crate::api::{ApiClient, is_unconfirmed};
 use crate::ask::{Monitors, Refused};
 use crate::monitor::{CLAIM_LASTS, OUT_OF_TOUCH, Status, StatusReport};
+use crate::store_probe::STORE_ANSWERS_WITHIN;
 
 /// A dead machine takes a time-out to find, so many parts are asked at once.
 const ASKERS: usize = 16;
@@ -110,6 +111,15 @@ impl Operator {
         self.config.layout.archives().any(|archive| ask(archive).ok() == Some(Some(link)))
     }
 
+    /// Has an archive that runs try to read its store, and gives why it cannot. One of an earlier release does not say.
+    pub fn store_trouble(&self, archive: Address) -> Option<String> {
+        let (token, began) = (viewer_token(&self.token), Instant::now());
+        match self.monitors.ask_within(STORE_ANSWERS_WITHIN, archive, &token, "GET /store") {
+            Ok(reply) => serde_json::from_slice(&reply).ok()?,
+            Err(_) => (began.elapsed() >= STORE_ANSWERS_WITHIN).then(|| "it does not answer".into()),
+        }
+    }
+
     /// Has an archive make this cluster's branch the live one in its own copy of the history, which it must list for that.
     pub fn claim_copy(&self, archive: Address) -> anyhow::Result<()> {
         self.monitors.call_within(std::time::Duration::from_secs(60), archive, &self.token, "/claim-copy")
@@ -134,7 +144,8 @@ impl Operator {
     /// Takes back all access that calls have given: it dismisses every steward, and accepts only the tickets of
     /// keys/tickets.pub. Returns who was dismissed.
     pub fn revoke(&self) -> anyhow::Result<Vec<String>> {
-        let keys = json!({ "keys": [keys::public_ticket_key(&self.config)?] }).to_string();
+        let (own, newer) = (keys::public_ticket_key(&self.config)?, self.newer_ticket_key()?);
+        let keys = json!({ "keys": [newer.as_ref().unwrap_or(&own)] }).to_string();
         // All of it is put in force, even while nothing can be confirmed.
         let mut unconfirmed = None;
         let mut act = |method, path: &str, body| match self.api.call::<Record>(method, path, body) {
@@ -149,7 +160,31 @@ impl Operator {
         for name in &stewards {
             act("DELETE", &format!("stewards/{name}"), "")?;
         }
-        unconfirmed.map_or(Ok(stewards), Err)
+        unconfirmed.map_or(Ok(()), Err)?;
+        anyhow::ensure!(
+            newer.is_none(),
+            "every steward is dismissed. But your keys/tickets.pub was not in force, and may have been retired, so only \
+             the machines' own is now accepted. If you mean yours, run `quayside operate ticket-keys keys/tickets.pub`"
+        );
+        Ok(stewards)
+    }
+
+    /// The machines' `tickets.pub`, if that is in force and the operator's is not. No call can change the machines' files, so
+    /// that is no thief's doing: the operator's copy is from before a rotation, or has yet to be put in force.
+    fn newer_ticket_key(&self) -> anyhow::Result<Option<String>> {
+        let own = keys::public_ticket_key(&self.config)?;
+        let replicas = self.config.layout.replicas_of(Group::Control);
+        let theirs = Vec::from_iter(replicas.filter_map(|it| self.status(it).ok()?.ticket_key_in_file));
+        if theirs.contains(&own) {
+            return Ok(None);
+        }
+        let Ok(in_force) = self.api.call::<Vec<String>>("GET", "ticket-keys", "") else { return Ok(None) };
+        let is_in_force = |pem: &String| {
+            quayside_wire::TicketKey::from_pem(pem)
+                .is_ok_and(|it| in_force.contains(&hex::encode(it.to_bytes())))
+        };
+        let is_newer = |pem: &String| !is_in_force(&own) && (in_force.is_empty() || is_in_force(pem));
+        Ok(theirs.into_iter().find(is_newer))
     }
 
     /// As the log has it now, without its terrain, and its version.

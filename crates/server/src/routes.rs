@@ -3,10 +3,13 @@
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
-use quayside_cluster::Address;
+use quayside_cluster::protocol::address::Group;
 use quayside_cluster::protocol::control::{Admission, ClusterState};
+use quayside_cluster::protocol::message::LastTick;
 use quayside_cluster::repair::Report;
+use quayside_cluster::{Address, Message};
 use quayside_host::http::{self, Reply, Request, Route};
 use quayside_host::keys::access::{SignedCall, Verifier};
 use quayside_host::{Config, Launch, keys, listen};
@@ -20,6 +23,7 @@ use crate::api::{self, Api};
 use crate::ask::NOT_THE_OPERATOR;
 use crate::monitor::{Call, Monitor, OPEN_METRICS};
 use crate::operator::{Deed, is_not_done};
+use crate::store_probe::StoreProbe;
 use crate::whereabouts::{Airs, Whereabouts};
 
 const NOT_A_VIEWER: &str = "send keys/viewer.token as a bearer token; it is made from keys/operator.token";
@@ -31,8 +35,9 @@ pub fn serve(Launch { config, me, .. }: &Launch, monitor: &Monitor) -> anyhow::R
     let post = config.post(*me)?;
     let Some(address) = &post.monitor else { return Ok(()) };
     let listeners = listen::inner(address, &post.listen.monitor, &format!("parts.{me}.monitor"))?;
-    let routes =
-        Arc::new(Routes::new(monitor.clone(), keys::operator_verifier(config)?, config.path.clone())?);
+    let routes = Routes::new(monitor.clone(), keys::operator_verifier(config)?, config.path.clone())?;
+    let store_probe = matches!(me, Address::Archive(_)).then(|| StoreProbe::of(config)).transpose()?;
+    let routes = Arc::new(Routes { store_probe, ..routes });
     let tls = keys::Credentials::load(&config.keys_folder(), *me)?.monitor;
     for listener in listeners {
         http::serve(listener, Some(tls.clone()), None, routes.clone())?;
@@ -49,6 +54,8 @@ struct Routes {
     api: Option<Api>,
     /// It starts at random and moves on with each signed call, so that none can be played again.
     challenge: Mutex<u128>,
+    /// An archive's.
+    store_probe: Option<StoreProbe>,
 }
 
 impl Route for Routes {
@@ -65,7 +72,7 @@ impl Route for Routes {
             // A spare machine has no token.
             "/moves" => {
                 let (status, told) = (self.monitor.status(), self.monitor.whereabouts().clone());
-                let silent = self.monitor.silences().names(std::time::Instant::now());
+                let silent = self.monitor.silences().names(Instant::now());
                 let covers = if status.out_of_touch { Vec::new() } else { status.copy_covers };
                 let own = self.monitor.vitals().broadcast.clone();
                 let state = self.monitor.with_console_cache(|it| it.cluster_state.clone());
@@ -75,11 +82,16 @@ impl Route for Routes {
                 let (is_ready, is_going) = (status.ready, status.going);
                 let (present_tick, archived_tick) =
                     (self.monitor.vitals().present_tick(), status.archived_tick);
-                let hears = Some(self.monitor.hearing().names(std::time::Instant::now()));
+                let hears = Some(self.monitor.hearing().names(Instant::now()));
+                let hears_going = self.monitor.hearing().going(Instant::now());
                 Reply::json(&Whereabouts {
                     is_ready,
                     is_going,
                     hears,
+                    hears_going,
+                    sealed_tick: status
+                        .tick
+                        .filter(|_| matches!(self.monitor.me, Address::Log(Group::Control, _))),
                     present_tick,
                     archived_tick,
                     report,
@@ -106,12 +118,21 @@ impl Route for Routes {
                 self.monitor.release();
                 verdict(true)
             }
+            "/store" if let Some(probe) = &self.store_probe => Reply::json(&probe.trouble(&self.monitor)),
             "/claim-copy" if request.is_post() && matches!(self.monitor.me, Address::Archive(_)) => {
                 match self.claim_copy() {
                     Ok(true) => verdict(true),
                     Ok(false) => Reply::text(503, "it has yet to write to its copy of the history"),
                     Err(error) => Reply::text(409, &format!("{error:#}")),
                 }
+            }
+            path if request.is_post()
+                && matches!(self.monitor.me, Address::Log(Group::Control, _))
+                && let Some(Ok(tick)) = path.strip_prefix("/last-tick/").map(str::parse) =>
+            {
+                let word = Message::from(LastTick { tick: Tick(tick) });
+                self.monitor.calls.pass_on(Call::Send(self.monitor.me, word.into()));
+                verdict(true)
             }
             "/drain" if request.is_post() => self.take_out(request, Deed::Drain),
             "/leave" if request.is_post() => self.take_out(request, Deed::Restart),
@@ -133,6 +154,7 @@ impl Routes {
             file,
             api,
             challenge: Mutex::new(u128::from(getrandom::u64()?) << 64),
+            store_probe: None,
         })
     }
 
@@ -272,6 +294,7 @@ mod tests {
                 file: "".into(),
                 api: None,
                 challenge: 7.into(),
+                store_probe: None,
             }
         });
         let ask = |routes: &Routes, method: &str, path: &str, authorization: &str| {

@@ -6,10 +6,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{io, thread};
 
-use quayside_cluster::protocol::message::{Closing, Detour, MessageTag};
+use quayside_cluster::protocol::control::Proposal;
+use quayside_cluster::protocol::message::{Closing, Detour, Going};
+use quayside_cluster::timeouts::CLOSED_FOR;
 use quayside_cluster::{Address, Layout, Message, Outbox};
 use quayside_host::Config;
 
@@ -17,9 +19,6 @@ use crate::ask::Monitors;
 use crate::last_ticks::{LOOK_EVERY, LastTicks, Lookout, groups};
 use crate::mesh::frame::decode;
 use crate::monitor::Monitor;
-
-/// A log opens again by itself, as the others may have come back.
-const CLOSED_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Stopping {
@@ -48,11 +47,13 @@ impl Stopping {
         // Before its first look, so that of two which are stopped together at least one sees the other.
         monitor.note_leaving();
         let (verdicts, mut config) = (self.verdicts.insert(Arc::default()), config.clone());
-        config.follow(&monitor.whereabouts().moves);
+        // A change with no switch may have given others new ports, and have restarted only those.
+        let mut present = Config::load(&config.path).ok().filter(|it| it.layout == config.layout);
+        present.iter_mut().chain([&mut config]).for_each(|it| it.follow(&monitor.whereabouts().moves));
         let watcher = Monitors::new(&config).map_err(io::Error::other).and_then(|monitors| {
             let (verdicts, monitor) = (verdicts.clone(), monitor.clone());
-            let watch =
-                move || watch(Lookout::for_a_part(monitors, monitor.me), &verdicts, &monitor, is_supervised);
+            let lookout = Lookout::for_a_part(monitors, present, monitor.me, is_supervised);
+            let watch = move || watch(lookout, &verdicts, &monitor, is_supervised);
             thread::Builder::new().name("stop".into()).spawn(watch)
         });
         if let Err(error) = watcher {
@@ -68,36 +69,47 @@ impl Stopping {
     pub fn tell(&mut self, layout: Layout, monitor: &Monitor, out: &mut Outbox<()>) {
         let Some(verdicts) = &self.verdicts else { return };
         let closes = verdicts.closes_the_log.load(SeqCst);
-        if closes && self.told.is_none_or(|then| then.elapsed() > CLOSED_FOR / 10) {
+        let is_due = self.told.is_none_or(|then| then.elapsed() > CLOSED_FOR / 10);
+        if let Address::Log(own, _) = monitor.me
+            && (is_due || closes && !monitor.whereabouts().closes_the_log)
+        {
             self.told = Some(Instant::now());
-            let replicas = groups(layout).flat_map(|group| layout.replicas_of(group));
-            replicas.filter(|&it| it != monitor.me).for_each(|replica| out.send(replica, Closing {}));
-            self.heard = self.told;
+            layout
+                .replicas_of(own)
+                .filter(|&it| it != monitor.me)
+                .for_each(|replica| out.send(replica, Going {}));
+            if closes {
+                let all = groups(layout).flat_map(|group| layout.replicas_of(group));
+                all.for_each(|replica| out.send(replica, Closing {}));
+                self.heard = self.told;
+            }
         }
         monitor.whereabouts().closes_the_log = closes;
     }
 
     /// Whether the part is to be given it. To its sender, a request that is held back has been lost on the way.
     pub fn lets_through(&mut self, message: &Message) -> bool {
-        let is_a_request = match message {
-            Message::Closing(_) => {
-                self.heard = Some(Instant::now());
-                return false;
+        if matches!(message, Message::Closing(_)) {
+            self.heard = Some(Instant::now());
+        }
+        self.heard.take_if(|then| then.elapsed() > CLOSED_FOR);
+        self.heard.is_none()
+            || !match message {
+                Message::Relayed(it) => decode(&it.message).is_ok_and(|it| is_a_request(&it)),
+                message => is_a_request(message),
             }
-            Message::Submit(_)
+    }
+}
+
+fn is_a_request(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Submit(_)
             | Message::Detour(Detour::Inputs(..))
             | Message::SessionRequest(_)
-            | Message::CallAttempt(_) => true,
-            Message::Relayed(it) => {
-                matches!(decode(&it.message), Ok(MessageTag::SessionRequest | MessageTag::CallAttempt))
-            }
-            _ => false,
-        };
-        if is_a_request {
-            self.heard.take_if(|then| then.elapsed() > CLOSED_FOR);
-        }
-        !is_a_request || self.heard.is_none()
-    }
+            | Message::CallAttempt(_)
+            | Message::Proposal(Proposal::Cue(_))
+    )
 }
 
 /// Until the part has ended.
@@ -126,5 +138,36 @@ fn watch(mut lookout: Lookout, verdicts: &Arc<Verdicts>, monitor: &Monitor, is_s
         verdicts.may_leave.store(has_waited || !is_needed, SeqCst);
         _ = monitor.calls.waker.wake();
         thread::sleep(LOOK_EVERY);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quayside_cluster::protocol::calls::{Action, Call};
+    use quayside_cluster::protocol::cue_sheet::PerformersCue;
+    use quayside_cluster::protocol::ids::SessionKey;
+    use quayside_cluster::protocol::message::{SessionRequest, Submit};
+    use quayside_wire::{PlayerId, SessionId};
+
+    use super::*;
+
+    #[test]
+    fn a_closed_log_takes_nothing_that_would_be_confirmed() {
+        let session = SessionKey { player: PlayerId(1), id: SessionId(1) };
+        let confirmable: [Message; 4] = [
+            Submit { inputs: Default::default() }.into(),
+            SessionRequest::default().into(),
+            Call::by_operator(1, Action::Doors { closed: true }).into(),
+            Proposal::Cue(PerformersCue::new(session, 1, Default::default())).into(),
+        ];
+        let mut stopping = Stopping::default();
+        assert!(confirmable.iter().all(|it| stopping.lets_through(it)));
+        for message in confirmable {
+            assert!(
+                stopping.lets_through(&Closing {}.into()) && !stopping.lets_through(&message),
+                "{message:?}"
+            );
+        }
+        assert!(stopping.lets_through(&Proposal::Archived(Default::default(), Default::default()).into()));
     }
 }

@@ -38,6 +38,12 @@ pub struct Whereabouts {
     /// A replica's: the others of its group that it has just heard.
     #[serde(default)]
     pub hears: Option<Vec<String>>,
+    /// Those of them that have been asked to end.
+    #[serde(default)]
+    pub hears_going: Vec<String>,
+    /// A control replica's.
+    #[serde(default)]
+    pub sealed_tick: Option<Tick>,
     /// An archive's: by the schedule, however far the log is behind that.
     #[serde(default)]
     pub present_tick: Option<Tick>,

@@ -59,6 +59,11 @@ impl Programme {
         self.runner.take_if(|runner| runner.is_over());
     }
 
+    /// For a generation that ends with this tick, though a few more were sealed, in which nothing happened.
+    pub fn end_with(&mut self, tick: Tick) {
+        self.sealed = tick;
+    }
+
     /// Goes on over ticks whose events are lost. A command to the set list may have been among them, so that stops.
     pub fn skip_to(&mut self, tick: Tick) {
         (self.sealed, self.runner) = (tick, None);

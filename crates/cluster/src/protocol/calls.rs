@@ -520,6 +520,32 @@ pub struct CallRecord {
 }
 
 impl CallRecord {
+    /// Whether it changes who may come in or give orders. A restore must not undo such a call, so it is stored at once.
+    pub fn is_about_access(&self) -> bool {
+        use Action::*;
+        self.refused.is_none()
+            && matches!(
+                self.action,
+                Remove { .. }
+                    | Ban { .. }
+                    | Unban { .. }
+                    | Appoint { .. }
+                    | Dismiss { .. }
+                    | Doors { .. }
+                    | TicketKeys(_)
+            )
+    }
+}
+
+/// The control group's leader to every archive, while the venue waits: the calls about access that it has answered since the
+/// last seal.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UnsealedCalls {
+    pub tick: Tick,
+    pub calls: Vec<CallRecord>,
+}
+
+impl CallRecord {
     /// Its action in words, with the player's id in place of their number.
     pub fn words(&self) -> String {
         let words = self.action.to_string();

@@ -4,14 +4,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quayside_cluster::Address;
 use quayside_cluster::protocol::address::NodeId;
 use quayside_cluster::protocol::assignment::Assignment;
 use quayside_cluster::protocol::ids::LotId;
-use quayside_cluster::protocol::message::{ExactQuery, ExactReply};
+use quayside_cluster::protocol::message::{EarlierReply, ExactQuery, ExactReply};
+use quayside_cluster::{Address, Layout};
 use quayside_wire::{Down, Finding, KEPT_TICKS, Time};
 use quayside_world::{BodyId, Tick};
 
+use super::earlier::{Concluded, EarlierQueries, may_be_earlier};
 use crate::Out;
 use crate::connections::Connections;
 use crate::context::Context;
@@ -39,6 +40,7 @@ pub struct Queries {
     next_batch: Time,
     /// Nodes that have lately left a lot, and the last final tick then. Only they may remember the ticks before.
     former: BTreeMap<(LotId, NodeId), Tick>,
+    earlier: EarlierQueries,
 }
 
 impl Queries {
@@ -52,7 +54,7 @@ impl Queries {
     }
 
     pub fn next_wake(&self) -> Time {
-        if self.open.is_empty() { Time::NEVER } else { self.next_batch }
+        self.earlier.next_wake().min(if self.open.is_empty() { Time::NEVER } else { self.next_batch })
     }
 
     pub fn ask(
@@ -63,6 +65,7 @@ impl Queries {
         player: &mut Player,
         outgoing: &mut Outgoing,
     ) {
+        let is_too_old = tick < context.announcements.latest() - KEPT_TICKS;
         let finding = match (context.announcements.digest(tick), context.announcements.lots(tick)) {
             _ if !player.meter.queries.take(now) => {
                 if !player.cold.warnings.take(now) {
@@ -71,7 +74,14 @@ impl Queries {
                 Finding::TryAgain
             }
             _ if is_still_open(now, tick, context) => Finding::NotFinalYet,
-            _ if tick < context.announcements.latest() - KEPT_TICKS => Finding::NoLongerKept,
+            (None, _) if may_be_earlier(tick, context) => {
+                let otherwise = if is_too_old { Finding::NoLongerKept } else { Finding::TryAgain };
+                if self.earlier.ask(now, (tick, body), player.body, otherwise) {
+                    return;
+                }
+                Finding::TryAgain
+            }
+            _ if is_too_old => Finding::NoLongerKept,
             (Some(_), Some([])) => Finding::Absent,
             (Some(_), Some(lots)) if self.open.len() < MOST_OPEN => {
                 let new = || PendingQuery {
@@ -110,15 +120,26 @@ impl Queries {
         }
     }
 
+    pub fn hear_archive(
+        &mut self,
+        now: Time,
+        (from, reply): (Address, EarlierReply),
+        layout: Layout,
+        connections: &mut Connections,
+    ) {
+        tell(self.earlier.hear(from, reply, layout), now, connections);
+    }
+
     pub fn wake(
         &mut self,
         now: Time,
-        assignment: &Assignment,
+        (layout, assignment): (Layout, &Assignment),
         context: &Context,
         connections: &mut Connections,
         out: &mut Out,
     ) {
-        if now < self.next_wake() {
+        tell(self.earlier.wake(now, layout, out), context.now, connections);
+        if self.open.is_empty() || now < self.next_batch {
             return;
         }
         self.next_batch = now + BATCH_EVERY;
@@ -153,12 +174,22 @@ impl Queries {
 
     fn conclude(
         &mut self,
-        (tick, body): (Tick, BodyId),
+        wanted: (Tick, BodyId),
         finding: Finding,
         now: Time,
         connections: &mut Connections,
     ) {
-        for asker in self.open.remove(&(tick, body)).into_iter().flat_map(|query| query.askers) {
+        tell(
+            Vec::from_iter(self.open.remove(&wanted).map(|it| (wanted, finding, it.askers))),
+            now,
+            connections,
+        );
+    }
+}
+
+fn tell(concluded: Concluded, now: Time, connections: &mut Connections) {
+    for ((tick, body), finding, askers) in concluded {
+        for asker in askers {
             if let Some(mut player) = connections.players.get(asker) {
                 player.reply(now, Down::Exact { tick, body, finding }, &mut connections.outgoing);
             }

@@ -1,6 +1,7 @@
 //! What players ask, apart from their frames: a body's exact state, who is who, and the venue.
 
 mod directory;
+mod earlier;
 mod exact;
 
 use quayside_wire::{PartName, Time};

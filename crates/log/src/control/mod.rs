@@ -6,6 +6,7 @@ mod bans;
 mod body_ids;
 mod call_queue;
 mod calls;
+mod clean_stop;
 mod confirmations;
 mod detours;
 mod directory;
@@ -18,6 +19,7 @@ mod grants;
 mod hellos;
 mod joins;
 mod known_keys;
+mod last_tick;
 mod leader_state;
 mod memos;
 mod notes;
@@ -44,17 +46,20 @@ mod succession;
 #[cfg(test)]
 mod tests;
 mod ticket_checks;
+mod unsealed_calls;
 mod ushers;
 mod vetting;
 
 use std::cell::LazyCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use archive_marks::ArchiveMarks;
+use clean_stop::CleanStop;
 pub use confirmations::Confirmations;
 pub use detours::Detours;
 use editions::VenueSent;
+use last_tick::WindDown;
 use leader_state::LeaderState;
 pub use memos::Memos;
 use notes::Notes;
@@ -91,6 +96,7 @@ use shadow::{Made, ShadowFeed};
 pub use state::{ControlEntry, ControlState};
 pub use succession::{Beginning, LeftOut, Residents};
 pub use ticket_checks::TicketChecks;
+use unsealed_calls::CallTeller;
 
 use quayside_cluster::timeouts::WAITING_EVERY;
 use quayside_consensus::{Consensus, Holder};
@@ -124,16 +130,20 @@ pub struct Control {
     door_watch: DoorWatch,
     receipts: Receipts,
     archive_marks: ArchiveMarks,
-    an_archive_has_loaded: bool,
+    /// The archives that can serve the kept checkpoint.
+    archives_loaded: BTreeSet<Address>,
     leader_state: Option<LeaderState>,
     notes: Notes,
     pace: SealTimer,
+    wind_down: WindDown,
+    clean_stop: CleanStop,
     /// The latest that a leading director has told of.
     last_final: Tick,
     /// The last tick that was sealed when it last said that it waits.
     complained: Option<Tick>,
     /// When it may next tell the directors that it waits.
     next_waiting: Time,
+    call_teller: CallTeller,
     /// Of the last ticks to be sealed.
     tick_events: VecDeque<Arc<TickEvents>>,
     bookmarks: Bookmarks,
@@ -165,12 +175,15 @@ impl Control {
             door_watch: DoorWatch::default(),
             receipts: Receipts::default(),
             archive_marks: ArchiveMarks::default(),
-            an_archive_has_loaded: false,
+            archives_loaded: BTreeSet::new(),
             leader_state: None,
             notes: Notes::default(),
+            wind_down: WindDown::default(),
+            clean_stop: CleanStop::default(),
             last_final: Tick::OPENING,
             complained: None,
             next_waiting: Time::default(),
+            call_teller: CallTeller::default(),
             tick_events: VecDeque::new(),
             bookmarks: Bookmarks::default(),
             venue_sent: VenueSent::default(),
@@ -201,11 +214,12 @@ impl Control {
     }
 
     /// No lane can step a new generation until the archives have computed its bodies again. Every tick that began
-    /// meanwhile would be late, so none begins.
+    /// meanwhile would be late, so none begins. Nor is anything confirmed, as the archives may yet refuse this generation.
     fn awaits_its_opening(&self) -> bool {
-        self.is_as_prepared()
-            && !self.state.open_cluster_state().kept.lots.is_empty()
-            && !self.an_archive_has_loaded
+        // One that has bodies to serve has heard from a second.
+        let has_bodies = || !self.state.open_cluster_state().kept.lots.is_empty();
+        let needed = || if has_bodies() { 1 } else { usize::from(self.settings.layout.archives.min(2)) };
+        self.is_as_prepared() && self.archives_loaded.len() < needed()
     }
 
     /// Whether this is a later generation that has yet to seal a tick. Its schedule is of when it was prepared.
@@ -238,6 +252,7 @@ impl Control {
         if now >= self.next_waiting {
             self.next_waiting = now + WAITING_EVERY;
             self.settings.layout.directors().for_each(|director| out.send(director, message::Waiting));
+            self.call_teller.tell(now, &self.state, self.settings.layout, out);
         }
         self.next_waiting
     }
@@ -291,7 +306,7 @@ impl Control {
         if leader_state.is_waiting() || !log.may_propose() {
             return sessions_due;
         }
-        let due = self.pace.due(now, sealed, schedule);
+        let due = self.pace.due(now, sealed, schedule).map(|it| self.wind_down.extend(it, self.pace.limit()));
         match leader_state.next_entry(leader_time, due, &self.state, &self.settings) {
             Some(control_entry) => {
                 assert_eq!(vetting::flaw_in(&control_entry, &self.state), None, "an entry was not proposed");
@@ -498,7 +513,8 @@ impl Machine for Control {
     }
 
     fn handle(&mut self, now: Time, from: Address, message: Message, log: &Consensus, out: &mut Outbox<Job>) {
-        if !self.has_room_for(now, &message, log) {
+        let is_premature = matches!(message, Message::CallAttempt(_)) && self.awaits_its_opening();
+        if is_premature || !self.has_room_for(now, &message, log) {
             return;
         }
         self.door_watch.overhear(now, from, &message);
@@ -506,7 +522,7 @@ impl Machine for Control {
             (Message::Receipt(receipt), _) => self.receipts.hear(from, receipt, &self.state, log),
             (Message::ArchivedReceipts(theirs), _) => {
                 self.archive_marks.hear(from, theirs.mark);
-                self.an_archive_has_loaded |= !theirs.is_loading;
+                self.archives_loaded.extend((!theirs.is_loading).then_some(from));
                 self.receipts.hear_archive(from, theirs, &self.state, log)
             }
             (Message::PullControl(pull), _) => {
@@ -552,6 +568,8 @@ impl Machine for Control {
             (Message::DirectorHeartbeat(heartbeat), _) => {
                 self.last_final = self.last_final.max(heartbeat.last_final)
             }
+            (Message::Closing(_), _) => self.clean_stop.hear_closing(now, self.state.sealed),
+            (Message::LastTick(last), _) => self.wind_down.hear(last.tick, self.state.sealed),
             (Message::Places(places), Some(leader_state)) => {
                 let no_place = leader_state.session_manager.hear_places(places, self.state.sealed);
                 no_place.into_iter().for_each(|no_place| out.send(from, no_place));
@@ -632,13 +650,16 @@ impl Machine for Control {
             self.notes.wake(now, leader_state, (&self.state, &self.settings), out);
         }
         self.weigh_receipts(now, log, out);
-        self.pace.ceiling = if self.awaits_its_opening() { self.state.sealed } else { self.ceiling().0 };
+        let schedule = self.state.cluster_state.as_ref().map(|it| it.schedule);
+        let wind_down_due = self.wind_down.wake(now, schedule, &self.settings, out);
+        let ceiling = self.ceiling().0.max(self.clean_stop.seals_through).min(self.wind_down.ceiling());
+        self.pace.ceiling = if self.awaits_its_opening() { self.state.sealed } else { ceiling };
         log.may_seal(self.pace.limit().unwrap_or(Tick::OPENING));
         self.pace.ceiling =
             self.pace.ceiling.min(log.has_room_through(now, self.state.cluster_state.as_deref()));
         let is_serving = self.pulls_need_serving && log.is_trusted();
         let pulls_due = if is_serving { self.serve_pulls(now, log, out) } else { Time::NEVER };
-        self.propose(now, log, out).min(self.tell_if_waiting(now, out)).min(pulls_due)
+        self.propose(now, log, out).min(self.tell_if_waiting(now, out)).min(pulls_due).min(wind_down_due)
     }
 
     fn caught_up(&mut self, shadow: Box<Shadow>, out: &mut Outbox<Job>) {

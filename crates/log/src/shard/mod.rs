@@ -70,7 +70,7 @@ const BATCHES_PER_TICK: u32 = 4;
 /// With more entries than this uncommitted the disks are behind, and fewer and larger ones suit them.
 const MOST_IN_FLIGHT: usize = 8;
 /// An input may be for a tick this far beyond the last seal: the window, the longest lead, and a stall.
-const MOST_TICKS_AHEAD: u64 = 4 * TICKS_PER_SECOND;
+pub const MOST_TICKS_AHEAD: u64 = 4 * TICKS_PER_SECOND;
 /// One that moves its body may be this far beyond the control group's last seal. After a wait the schedule begins again at
 /// that seal, and a later one would move a silent player for over 2 s (P6). The rest of those is for its lapse.
 const MOST_MOVING_AHEAD: u64 = 2 * TICKS_PER_SECOND - 4;

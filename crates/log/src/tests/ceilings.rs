@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::{DirectorId, Group};
-use quayside_cluster::protocol::message::DirectorHeartbeat;
+use quayside_cluster::protocol::history::SEGMENT_TICKS;
+use quayside_cluster::protocol::message::{Closing, DirectorHeartbeat};
 
 use super::rig::Rig;
 use crate::MOST_UNKEPT_TICKS;
@@ -34,4 +35,27 @@ fn sealing_stops_a_minute_after_the_latest_checkpoint_though_ticks_are_final_and
     rig.witness.keeping = true;
     rig.run_for(Duration::from_secs(3));
     assert!(rig.last_seal(Group::Control) > ceiling + 30);
+}
+
+#[test]
+fn a_venue_that_waits_seals_the_whole_segment_of_its_last_input_for_a_clean_stop_and_little_more() {
+    let mut rig = Rig::new(1, 1, 3, 9).with_players(3);
+    rig.run_for(Duration::from_secs(3));
+    rig.witness.keeping = false;
+    rig.run_for(Duration::from_secs(25));
+    rig.witness.chatter = 0.0;
+    let (waits_at, last_input) =
+        (rig.last_seal(Group::Control), super::generations::stop(&rig).conclude(false));
+    assert!(rig.complaints.values().any(|it| it.contains("no tick has become final")));
+    for _ in 0..200 {
+        rig.witness.tell_all(
+            Address::Log(super::SHARD, Default::default()),
+            Group::Control,
+            Closing {}.into(),
+        );
+        rig.run_for(Duration::from_millis(100));
+    }
+    let sealed = rig.last_seal(super::SHARD);
+    assert!(sealed.0 >= last_input.next().0.next_multiple_of(SEGMENT_TICKS), "{sealed} after {last_input}");
+    assert!(sealed <= waits_at + 4 * SEGMENT_TICKS);
 }

@@ -3,9 +3,10 @@
 use quayside_cluster::Address;
 use quayside_cluster::cues::{CueBook, Programme};
 use quayside_cluster::protocol::calls::{Action, Call, TokenHash};
+use quayside_cluster::protocol::finality::HORIZON;
 use quayside_cluster::protocol::ids::SessionKey;
 use quayside_cluster::protocol::lineage::{Lineage, StartId};
-use quayside_cluster::protocol::message::SessionEnd;
+use quayside_cluster::protocol::message::{LastTick, SessionEnd};
 use quayside_cluster::timeouts::SESSIONS_KEPT_TICKS;
 use quayside_consensus::Disk;
 use quayside_wire::{Answer, Area, Cue, CueDraft, SessionId, TicketKey};
@@ -239,10 +240,13 @@ fn the_ticks_that_a_switch_leaves_out_do_not_age_a_sessions_ending() {
 }
 
 /// The next generation's replicas start for the first time, but for those of one machine if it `is_lost`.
-fn switch(is_lost: bool, is_known_first: bool) {
-    let Remains { residents, legacy, lineage, .. } = stop(&Rig::new(1, 1, 3, u32::MAX).with_players(1));
-    let bodies = residents.players.keys().map(|&body| Body::arrive(body, Place::default())).collect();
-    let full_checkpoint = Genesis::full_checkpoint(OPENING, Digest(1), Venue::plaza(), vec![bodies]);
+fn start_the_next(players: u64, is_lost: bool, is_known_first: bool) -> Rig {
+    let mut old = Rig::new(1, 1, 3, u32::MAX).with_players(players);
+    old.run_until("a world has opened", |rig| rig.last_seal(SHARD) > Tick::OPENING);
+    let Remains { residents, legacy, lineage, .. } = stop(&old);
+    let bodies = Vec::from_iter(residents.players.keys().map(|&body| Body::arrive(body, Place::default())));
+    let lots = Vec::from_iter((!bodies.is_empty()).then_some(bodies));
+    let full_checkpoint = Genesis::full_checkpoint(OPENING, Digest(1), Venue::plaza(), lots);
     let lineage = Lineage::of_generation(lineage.world, 2, StartId(2));
     let genesis = Genesis { lineage, full_checkpoint, link: Default::default(), residents, legacy };
     let mut rig = Rig::new(2, 1, 3, u32::MAX);
@@ -257,8 +261,76 @@ fn switch(is_lost: bool, is_known_first: bool) {
             rig.node(replica).replica.iter_mut().filter(|_| is_known_first).for_each(|it| it.be_the_first());
         }
     }
+    rig
+}
+
+fn switch(is_lost: bool, is_known_first: bool) {
+    let mut rig = start_the_next(1, is_lost, is_known_first);
     rig.run_for(seconds(15));
     assert!(rig.last_seal(SHARD) > OPENING + 15, "{:?}", rig.complaints);
+}
+
+#[test]
+fn a_new_generation_takes_no_call_and_seals_no_tick_until_the_archives_have_accepted_it() {
+    for players in [0, 1] {
+        let mut rig = start_the_next(players, false, false);
+        let answer = rig.archived_receipts.take();
+        let ban = Action::Ban { player: PlayerId(9), reason: String::new(), message: String::new() };
+        let is_banned_after_a_while = |rig: &mut Rig| {
+            for _ in 0..15 {
+                rig.witness.call(Call::by_operator(1, ban.clone()));
+                rig.run_for(seconds(1));
+            }
+            stop(rig).residents.banned.contains_key(&PlayerId(9))
+        };
+        assert!(!is_banned_after_a_while(&mut rig), "with {players} inside");
+        assert!(rig.last_seal(Group::Control) <= OPENING + HORIZON, "with {players} inside");
+        rig.archived_receipts = answer;
+        assert!(is_banned_after_a_while(&mut rig) && rig.last_seal(SHARD) > OPENING + 15);
+    }
+}
+
+/// A venue whose control replicas have been told of a last tick, once that tick is sealed. Players stop when the log closes.
+fn wound_down(seed: u64) -> (Rig, Tick) {
+    let mut rig = Rig::new(seed, 2, 3, u32::MAX).with_players(4);
+    rig.witness.chatter = 0.0;
+    rig.run_for(seconds(2));
+    // The witness would archive ticks that are not final, and inside a segment.
+    rig.witness.keeping = false;
+    let last = Tick(rig.last_seal(Group::Control).0.next_multiple_of(30) + 42);
+    let words = rig.layout.replicas_of(Group::Control).map(|it| (it, it, LastTick { tick: last }.into()));
+    rig.arrive(words.collect());
+    rig.run_until("the last tick is sealed", |rig| rig.last_seal(SHARD) >= last);
+    (rig, last)
+}
+
+#[test]
+fn a_generation_that_is_told_its_last_tick_ends_with_that_and_has_sealed_what_makes_it_final() {
+    for (seed, halted_after) in (0..8).zip([0, 20, 100, 400].into_iter().cycle()) {
+        let (mut rig, last) = wound_down(seed);
+        rig.run_for(ms(halted_after));
+        let mut remains = stop(&rig);
+        assert_eq!(rig.last_seal(Group::Control), last + HORIZON);
+        remains.leave_out_the_horizon_after(last);
+        assert_eq!(remains.conclude(true), last);
+    }
+}
+
+#[test]
+fn no_tick_is_left_out_that_has_an_input_or_may_have_become_final() {
+    let (mut rig, last) = wound_down(1);
+    let end_of = |rig: &Rig| {
+        let mut remains = stop(rig);
+        remains.leave_out_the_horizon_after(last);
+        remains.conclude(true)
+    };
+    rig.witness.submit(rig.witness.admitted(0).body, InputNumber(500), last + 2);
+    rig.run_for(ms(50));
+    assert_eq!(end_of(&rig), last + 2);
+    // Nobody has halted it, so it goes on by itself, and by its schedule.
+    let schedule = rig.witness.cluster_state().schedule;
+    rig.run_for(seconds(1));
+    assert!(end_of(&rig) >= last + 30 && rig.witness.cluster_state().schedule == schedule);
 }
 
 #[test]

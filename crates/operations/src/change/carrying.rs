@@ -62,8 +62,10 @@ impl<'a> Carrier<'a> {
         self.send()
     }
 
-    /// For a cluster that has been halted. Gives the tick after which the next generation opens.
-    pub fn finish(&mut self, builds: [&str; 2]) -> anyhow::Result<Tick> {
+    /// For a cluster that has been halted. It may have been told its `last` tick. Gives the tick after which the next
+    /// generation opens.
+    pub fn finish(&mut self, last: Option<Tick>, builds: [&str; 2]) -> anyhow::Result<Tick> {
+        self.successor.last_named = last;
         let fetch = |&part: &Address| {
             self.fetch_folder(part)?;
             matches!(part, Address::Log(..)).then(|| Ok((part, self.fetch_log(part)?))).transpose()

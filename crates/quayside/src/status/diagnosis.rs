@@ -32,6 +32,7 @@ impl Diagnosis<'_> {
     /// meant not to, and the object store is sound.
     pub fn problems(&self) -> Vec<String> {
         let mut problems = self.alarms();
+        problems.extend(self.digests_differ());
         problems.extend(self.unable_to_run_rules());
         let finality = self.finality();
         if finality.is_some() {
@@ -67,6 +68,23 @@ impl Diagnosis<'_> {
     fn alarms(&self) -> Vec<String> {
         let alarms = self.running(|_| true).filter_map(|(part, status)| Some((status.alarm.as_ref()?, part)));
         by_words(alarms).map(|(alarm, parts)| format!("alarm at {parts}: {alarm}")).collect()
+    }
+
+    /// Each director works a tick's digest out for itself, and a gate passes on whichever it hears first.
+    fn digests_differ(&self) -> Option<String> {
+        let directors = || self.running(|part| matches!(part, Address::Director(_)));
+        let ticks = BTreeSet::from_iter(directors().flat_map(|(_, status)| status.digests.keys()));
+        ticks.into_iter().find_map(|tick| {
+            let digests = directors().filter_map(|(part, status)| Some((status.digests.get(tick)?, part)));
+            let sides = Vec::from_iter(by_words(digests).map(|(digest, parts)| format!("{digest} at {parts}")));
+            (sides.len() > 1).then(|| {
+                format!(
+                    "the directors' digests of tick {tick} differ ({}), so players may be told a wrong one; stop the \
+                     director that stands alone, and take its machine out of service",
+                    sides.join("; ")
+                )
+            })
+        })
     }
 
     fn unable_to_run_rules(&self) -> impl Iterator<Item = String> {
@@ -559,5 +577,15 @@ mod tests {
                 "{cause}: {problems}"
             );
         }
+    }
+
+    #[test]
+    fn a_director_whose_digest_differs_is_named_and_one_that_is_only_behind_is_not() {
+        let agreed: Change = ("director", |it| it.digests = [(960, "a".into()), (990, "b".into())].into());
+        let behind: Change = ("director-0", |it| it.digests = [(930, "z".into()), (960, "a".into())].into());
+        let faulty: Change = ("director-1", |it| _ = it.digests.insert(990, "c".into()));
+        assert_eq!(problems(&[agreed, behind]), "");
+        let said = problems(&[agreed, faulty]);
+        assert!(said.contains("tick 990 differ (b at director-0, director-2; c at director-1)"), "{said}");
     }
 }

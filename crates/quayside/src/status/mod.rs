@@ -18,6 +18,7 @@ use quayside_host::Config;
 use quayside_host::clock::wall_time;
 use quayside_host::config::by_name;
 use quayside_host::keys::Editions;
+use quayside_host::process::at_once;
 use quayside_server::Operator;
 use quayside_server::monitor::Status;
 use serde::Serialize;
@@ -83,6 +84,7 @@ impl Options {
                 Survey::take(&operator)
                     .with_last_change(&operator)
                     .with_spares(&operator)
+                    .with_stores(&operator)
                     .with_a_knock(&operator.config),
             ))
         };
@@ -110,7 +112,7 @@ pub struct Survey {
     rules: Option<ShowHealth>,
     /// Why players cannot play, with causes before effects.
     problems: Vec<String>,
-    /// Slow disks, links and machines, disks that are nearly full, and old keys that still work.
+    /// Slow disks, links and machines, disks that are nearly full, old keys that still work, and stores out of reach.
     warnings: Vec<String>,
     /// Each machine or zone whose loss would stop the show.
     fatal_losses: Vec<String>,
@@ -167,6 +169,16 @@ impl Survey {
             queued: parts.values().filter_map(Answer::status).map(|status| status.queued).max().unwrap_or(0),
             parts,
         }
+    }
+
+    /// The show may be well while one archive does the work, and the others could not take it over.
+    fn with_stores(mut self, operator: &Operator) -> Survey {
+        let runs = |it: &Address| self.parts.get(it).and_then(Answer::status).is_some_and(|it| it.healthy);
+        let warn =
+            |archive| Some(format!("{archive} cannot reach its store: {}", operator.store_trouble(archive)?));
+        let warnings = at_once(operator.config.layout.archives().filter(runs), warn);
+        self.warnings.extend(warnings.into_iter().flatten());
+        self
     }
 
     /// Players who are in show that gates can be reached, even if this computer has no way to them.

@@ -4,14 +4,15 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use quayside_cluster::protocol::address::MachineId;
+use quayside_cluster::protocol::address::{Group, MachineId};
 use quayside_host::Config;
 use quayside_host::home::Home;
-use quayside_operations::launcher::Launcher;
+use quayside_operations::launcher::{Launcher, Signal};
 use quayside_server::Operator;
 use quayside_store::archive::History;
 
 use crate::generations::succeed;
+use crate::up::Up;
 use crate::worlds::{archived, copy};
 use crate::{PROGRAM, quayside, take_turn, wait_until};
 
@@ -188,10 +189,45 @@ fn an_upgrade_of_folders_that_were_gathered_before_the_cluster_last_ran_does_not
         }
         refusals == config.layout.archives().count()
     });
+    let operator = Operator::new(config.clone()).unwrap();
+    wait_until("the control group has a leader", || {
+        config
+            .layout
+            .replicas_of(Group::Control)
+            .any(|it| operator.status(it).is_ok_and(|it| it.leads && it.ready))
+    });
+    let output = quayside(top, "operate --config show/cluster.toml ban 4");
+    assert!(!output.status.success(), "a call that will be lost is confirmed: {output:?}");
+    let output = quayside(top, "upgrade --data show --anew --take-over");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("the cluster still runs"), "{output:?}");
     drop(machines);
 
     fs::remove_dir_all(top.join("show/parts")).unwrap();
     upgrade("late");
     run_until_a_ban_is_stored(3);
     assert!(config.machines().iter().all(|it| has_ban(it, 2)));
+}
+
+/// Snapshots of the machines are the very same folders. An earlier release left no `retention.json`.
+#[test]
+fn the_first_upgrade_lets_no_file_prune_a_shared_store_without_the_operators_word() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let (top, store) = (top.path(), top.path().join("store"));
+    Up::start(top, 3).stop(Signal::INT);
+    let mut config = Config::load(&top.join("show/cluster.toml")).unwrap();
+    fs::rename(top.join("show/history"), &store).unwrap();
+    config.store = store.display().to_string();
+    let mut upgrade = |when_full: &str, option: &str| {
+        _ = fs::remove_file(store.join("retention.json"));
+        config.history.when_full = when_full.parse().unwrap();
+        config.save().unwrap();
+        let said = quayside(top, format!("upgrade --data show --anew {option}").trim()).stderr;
+        let recorded = fs::read_to_string(store.join("retention.json"));
+        recorded.map_err(|_| String::from_utf8(said).unwrap())
+    };
+    let said = upgrade("prune", "").unwrap_err();
+    assert!(said.contains("did not record whether it should"), "{said}");
+    // So the file cannot be edited afterwards to the same effect.
+    assert!(upgrade("wait", "").unwrap().contains("wait"));
+    assert!(upgrade("prune", "--take-over").unwrap().contains("prune"));
 }

@@ -297,6 +297,22 @@ fn revoke_takes_back_the_stewards_and_ticket_keys_that_a_thief_has_left() {
     });
 }
 
+#[test]
+fn revoke_with_an_old_copy_of_the_keys_revives_no_retired_ticket_key() {
+    with_nodes(3, async |up| {
+        operate(&up.config, "revoke").unwrap();
+        let ours = operate(&up.config, "ticket-keys").unwrap();
+        let file = up.config.keys_folder().join(quayside_host::keys::TICKET_CHECKER);
+        fs::write(file, TicketIssuer::from_secret([9; 32]).checker().to_pem()).unwrap();
+        operate(&up.config, "appoint thief").unwrap();
+
+        let said = operate(&up.config, "revoke").unwrap_err();
+        assert!(said.contains("may have been retired"), "{said}");
+        assert_eq!(operate(&up.config, "ticket-keys").unwrap(), ours);
+        assert_eq!(operate(&up.config, "stewards").unwrap().trim(), "");
+    });
+}
+
 /// The fence is across the only straight way out.
 #[test]
 fn a_player_who_does_nothing_in_a_closed_zone_is_moved_out_and_the_replay_matches() {

@@ -92,3 +92,27 @@ fn the_store_has_all_that_was_confirmed_when_parts_that_run_by_themselves_are_st
     with_disks().for_each(|part| show.launcher.start(part).unwrap());
     show.close();
 }
+
+#[test]
+fn a_ban_that_is_confirmed_while_the_venue_waits_reaches_the_store_and_is_restored() {
+    let (mut show, config) = Show::without_a_crowd(SIZE, &[]);
+    wait_until("history has a checkpoint", || {
+        History::of(&config).is_ok_and(|it| it.checkpoints().is_ok_and(|it| !it.is_empty()))
+    });
+    ["shard0-1", "shard0-2"].into_iter().for_each(|it| show.launcher.kill(it.parse().unwrap()));
+    let tick = |part: &str| show.status(part.parse().unwrap()).tick.unwrap_or_default();
+    wait_until("the venue waits", || tick("control-0") >= tick("shard0-0") + 40);
+    wait_until("no more ticks are sealed", || {
+        let before = tick("control-0");
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        tick("control-0") == before
+    });
+    wait_until("a ban is confirmed", || operate(&config, "ban 9").is_ok());
+    let top = tempfile::tempdir().unwrap();
+    wait_until("a restore keeps it", || {
+        _ = fs::remove_dir_all(top.path().join("new"));
+        let line = format!("restore --store {} --data new", config.beside(&config.store).display());
+        let said = String::from_utf8(crate::quayside(top.path(), &line).stdout).unwrap();
+        said.contains("ban player 9") && !said.contains(r#""kept_calls":[]"#)
+    });
+}

@@ -115,7 +115,8 @@ impl Monitor {
         monitor.vitals().certificate_ends =
             certificate::ends(config).filter(|_| matches!(me, Address::Gate(_)));
         if matches!(me, Address::Gate(_) | Address::Log(Group::Control, _)) {
-            monitor.vitals().status.ticket_key = keys::public_ticket_key(config).ok();
+            let (key, mut vitals) = (keys::public_ticket_key(config).ok(), monitor.vitals());
+            (vitals.status.ticket_key, vitals.status.ticket_key_in_file) = (key.clone(), key);
         }
         monitor.vitals().status.unproven = matches!(me, Address::Log(..));
         if let Address::Archive(id) = *me {
@@ -130,7 +131,9 @@ impl Monitor {
         let vitals = Arc::downgrade(&monitor.vitals);
         machine::watch(launch, move |machine| {
             let Some(vitals) = vitals.upgrade() else { return false };
-            vitals.lock().expect("no holder panics").status.machine = machine;
+            let status = &mut vitals.lock().expect("no holder panics").status;
+            status.usage.computer_busy = (machine.busy_cores / (1.0 - machine.stolen).max(0.01)) as f32;
+            status.machine = machine;
             true
         })?;
         let post = config.post(*me)?;
@@ -186,6 +189,9 @@ impl Monitor {
         }
         if matches!(message, Message::PeerEnvelope(_)) {
             self.hearing().hear(Instant::now(), from);
+        }
+        if matches!(message, Message::Going(_)) {
+            self.hearing().hear_going(Instant::now(), from);
         }
         self.metrics.messages_received.inc();
         match (message, &self.relay) {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use quayside_cluster::protocol::address::ArchiveId;
+use quayside_cluster::protocol::finality::CHECKPOINT_EVERY;
 use quayside_cluster::protocol::ids::LotId;
 use quayside_cluster::protocol::message::Timeliness;
 use quayside_cluster::protocol::message::WallOffset;
@@ -30,6 +31,8 @@ const EXPIRED: &str =
     "its certificate has expired; renew it, or run `quayside keys`, and start the gate again";
 /// A tick that a player is sent later than this is late, whenever its digest came (P4).
 const SCENES_ARE_LATE_AFTER: Duration = Duration::from_millis(500);
+/// Directors are asked at about the same time, so they have some of these ticks in common.
+const DIGESTS_SHOWN: usize = 5;
 const OWNING_LASTS: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -150,6 +153,12 @@ pub struct Status {
     /// For a part that checks tickets: the `tickets.pub` that it started with, unless a call has set other keys.
     #[serde(default)]
     pub ticket_key: Option<String>,
+    /// The same, whichever keys are in force.
+    #[serde(default)]
+    pub ticket_key_in_file: Option<String>,
+    /// For a director: what it has announced for the last few checkpoints' ticks. Each digest covers all ticks before it.
+    #[serde(default)]
+    pub digests: BTreeMap<u64, String>,
 }
 
 impl Status {
@@ -196,6 +205,14 @@ pub(crate) struct Vitals {
 impl Vitals {
     /// Returns the finality lag, if the event is a tick becoming final, or a gate finding that scenes keep coming late.
     pub fn note(&mut self, now: Time, event: &Event) -> Option<Duration> {
+        if let Event::Announced { tick, digest } = *event
+            && tick.0.is_multiple_of(CHECKPOINT_EVERY)
+        {
+            self.status.digests.insert(tick.0, digest.to_string());
+            if self.status.digests.len() > DIGESTS_SHOWN {
+                self.status.digests.pop_first();
+            }
+        }
         match *event {
             Event::Leads(leads) => {
                 (self.status.leads, self.status.queued, self.status.queue_rate) = (leads, 0, None)

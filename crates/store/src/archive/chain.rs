@@ -370,11 +370,23 @@ pub(crate) fn replay(
     rules: Rules,
     entries: &[Entry],
 ) -> Result<Replayer, HistoryError> {
+    replay_watched(from, rules, entries, &mut |_| {})
+}
+
+/// The same, and `see` is shown the first state and each after it.
+pub(crate) fn replay_watched(
+    from: &FullCheckpoint,
+    rules: Rules,
+    entries: &[Entry],
+    see: &mut dyn FnMut(&quayside_world::World),
+) -> Result<Replayer, HistoryError> {
     let (start, mut replayer) = (from.checkpoint.tick, Replayer::new(from).under(rules));
+    see(replayer.world());
     let mut digests = vec![from.checkpoint.digest];
     for entry in entries {
         replayer.step(&entry.tick_events, &entry.inputs)?;
         digests.push(replayer.world().digest());
+        see(replayer.world());
         let mut announced = entry.tick_events.announced.iter().filter(|(tick, _)| *tick >= start);
         if let Some((tick, _)) =
             announced.find(|(tick, it)| digests.get(tick.since(start) as usize) != Some(it))

@@ -56,7 +56,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use quayside_archive::{
-    Archive, Done, Job, LatestCalls, OutboxDone, OutboxJob, Shipping, StoreSearch, Tend, Tended, Upload,
+    Archive, Done, EarlierTicks, Job, LatestCalls, OutboxDone, OutboxJob, Shipping, StoreSearch, Tend,
+    Tended, Upload,
 };
 use quayside_cluster::Worker;
 use quayside_cluster::protocol::finality::{Checkpoint, FullCheckpoint};
@@ -71,7 +72,7 @@ use crate::generation::Derivation;
 pub(crate) use abandoned::Sideline;
 pub use census::Census;
 pub use chain::Stretch;
-pub(crate) use chain::replay;
+pub(crate) use chain::replay_watched;
 pub use checkpoints::Checkpoints;
 pub use claim::{Claim, Claimed};
 pub use end::Shortfall;
@@ -292,11 +293,9 @@ impl ArchiveWorker {
 
     /// A generation's first checkpoint is computed again. The file of it is only the word of the machine that opened it.
     fn load(&self, tick: Tick) -> Done {
-        match Derivation::read(self.checkpoints.folder(), tick)
-            .and_then(|it| it.map(|it| it.compute(RULES_VERSION)).transpose())
-        {
+        match Derivation::read(self.checkpoints.folder(), tick).and_then(|it| it.map(derive).transpose()) {
             Ok(None) => Done::Loaded(tick, self.disk.time(|| self.checkpoints.load(tick))),
-            Ok(Some(derived)) => Done::Derived(derived),
+            Ok(Some(derived)) => derived,
             Err(error) => {
                 tracing::warn!(%tick, %error, "cannot compute this generation's first state again");
                 Done::Loaded(tick, None)
@@ -313,9 +312,7 @@ impl ArchiveWorker {
             let stretch = history.last_stretch()?;
             if stretch.opening.as_ref().is_some_and(|it| it.tick == tick && it.pruned.is_none()) {
                 let derivation = Derivation::of_opening(&history, &stretch)?;
-                return Ok(Done::Derived(
-                    derivation.context("it lacks the generation before")?.compute(RULES_VERSION)?,
-                ));
+                return derive(derivation.context("it lacks the generation before")?);
             }
             let replayer = history.replay_to_kept(&stretch, &checkpoint)?;
             anyhow::ensure!(
@@ -348,6 +345,12 @@ impl ArchiveWorker {
         }
         None
     }
+}
+
+fn derive(derivation: Derivation) -> anyhow::Result<Done> {
+    let mut earlier = EarlierTicks::default();
+    let opening = derivation.compute_watched(RULES_VERSION, &mut |world| earlier.keep(world))?;
+    Ok(Done::Derived(opening, earlier))
 }
 
 impl Worker<Archive> for ArchiveWorker {

@@ -12,11 +12,11 @@ use quayside_cluster::protocol::history::Head;
 use quayside_host::files::Files;
 use quayside_host::misuse;
 use quayside_log::Genesis;
-use quayside_world::{Body, BodyId, Rules, Tick};
+use quayside_world::{Body, BodyId, Rules, Tick, World};
 
 use super::first_format;
 use crate::archive::{
-    Entry, Header, History, HistoryError, Opening, Segment, StoredFile, Stretch, Unpacked, replay,
+    Entry, Header, History, HistoryError, Opening, Segment, StoredFile, Stretch, Unpacked, replay_watched,
     unless_lost,
 };
 
@@ -74,13 +74,18 @@ impl Derivation {
 
     /// For a generation that has this version of the rules.
     pub fn compute(&self, rules: u32) -> anyhow::Result<FullCheckpoint> {
+        self.compute_watched(rules, &mut |_| {})
+    }
+
+    /// The same, and `see` is shown each state on the way.
+    pub fn compute_watched(&self, rules: u32, see: &mut dyn FnMut(&World)) -> anyhow::Result<FullCheckpoint> {
         let opened_with = self.legs.iter().skip(1).map(|(_, next)| next.earlier.rules).chain([rules]);
         self.legs.iter().zip(opened_with).try_fold(
             self.start.clone(),
             |state, ((last_ticks, opening), rules)| {
                 let stays = |body| opening.players.binary_search_by_key(&body, |it| it.0).is_ok();
                 Ok(first_state(
-                    &self.step(&state, &opening.earlier, last_ticks)?,
+                    &self.step(&state, &opening.earlier, last_ticks, see)?,
                     opening.tick,
                     [opening.earlier.rules, rules],
                     stays,
@@ -91,14 +96,20 @@ impl Derivation {
 
     /// Steps on from what it comes to, through ticks of the generation with this header.
     pub(super) fn replay(&self, header: &Header, entries: &[Entry]) -> anyhow::Result<Replayer> {
-        self.step(&self.compute(header.rules)?, header, entries)
+        self.step(&self.compute(header.rules)?, header, entries, &mut |_| {})
     }
 
     /// Ticks that may be final are stepped by the rules that made them.
-    fn step(&self, state: &FullCheckpoint, header: &Header, entries: &[Entry]) -> anyhow::Result<Replayer> {
+    fn step(
+        &self,
+        state: &FullCheckpoint,
+        header: &Header,
+        entries: &[Entry],
+        see: &mut dyn FnMut(&World),
+    ) -> anyhow::Result<Replayer> {
         let Header { rules, build, .. } = header;
         match Rules::of(*rules) {
-            Some(rules) => replay(state, rules, entries).map_err(|error| match error {
+            Some(rules) => replay_watched(state, rules, entries, see).map_err(|error| match error {
                 HistoryError::Host(fault) => fault.into(),
                 _ => misuse!("{error}").into(),
             }),

@@ -36,6 +36,8 @@ pub struct Stopped {
     pub build: Option<String>,
     /// Logs that were followed while it ran lack the inputs up to this tick.
     pub forgotten: Tick,
+    /// The one that it was told would be its last.
+    pub last_named: Option<Tick>,
 }
 
 /// Gives one replica's log. The error is `InvalidData` if that is corrupt.
@@ -57,6 +59,7 @@ impl Stopped {
                 format: Format::Second,
                 build: None,
                 forgotten: Tick::OPENING,
+                last_named: None,
             }));
         };
         let (format, newest) = (Stamp::format_of(newest)?.context("a stamp has vanished")?, newest.display());
@@ -80,6 +83,7 @@ impl Stopped {
             format,
             build: None,
             forgotten: Tick::OPENING,
+            last_named: None,
         }))
     }
 
@@ -132,6 +136,7 @@ impl Stopped {
             )
             .into());
         }
+        self.last_named.into_iter().for_each(|it| remains.leave_out_the_horizon_after(it));
         let (last, (archived, head)) = (remains.conclude(self.lineage.is_some()), remains.archived);
         // What a running replica says of how far history has got need not be committed.
         anyhow::ensure!(
@@ -186,7 +191,7 @@ impl Stopped {
                 legacy: remains.legacy,
                 header,
                 link,
-                horizon: last,
+                horizon: last.max(sealed),
                 highest_generation: 0,
                 account,
             },

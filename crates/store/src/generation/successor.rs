@@ -36,14 +36,16 @@ pub struct Successor {
     /// The inputs up to this tick have been dropped from that.
     forgotten: Tick,
     ahead: Answered,
+    /// The tick that the cluster has been told is its last.
+    pub last_named: Option<Tick>,
     /// Freeing it can wait until the stop is over.
     generation: Option<Generation>,
 }
 
 impl Successor {
     pub fn new(scratch: &Path, old: Layout, new: Layout) -> Successor {
-        let (followed, forgotten, ahead, generation) = Default::default();
-        Successor { scratch: scratch.into(), old, new, followed, forgotten, ahead, generation }
+        let (followed, forgotten, ahead, last_named, generation) = Default::default();
+        Successor { scratch: scratch.into(), old, new, followed, forgotten, ahead, last_named, generation }
     }
 
     /// Where to put a copy of an old part's folder, without its log.
@@ -113,6 +115,7 @@ impl Successor {
         let mut log_of = |replica| logs.remove(&replica).ok_or_else(|| io::Error::other("it was not sent"));
         let no_store = History::over(Arc::new(InMemory::new()))?;
         (stopped.build, stopped.forgotten) = (Some(builds[0].into()), self.forgotten);
+        stopped.last_named = self.last_named;
         let (ending, mut stored, _) = stopped.read_from(&mut log_of, &mut self.followed, &no_store)?;
         tracing::debug!("read and replayed");
         let generation = Generation::after(ending, None, false, builds[1])?;

@@ -255,10 +255,20 @@ pub struct Moved {
     pub json: Vec<u8>,
 }
 
-/// A replica's shell to every other replica's: it is being stopped, and some group then has no majority. Take no inputs, joins
-/// or calls for a moment, as they would not reach the store.
+/// A replica to every other replica's shell: take no inputs, joins, cues or calls for a moment. It is being stopped and some
+/// group then has no majority, so they would not reach the store. Or they would come after the [`LastTick`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Closing {}
+
+/// A replica's shell to the others of its group: it has been asked to end. They tell whoever cannot ask it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Going {}
+
+/// A control replica's shell to that replica, for `change`: the log will be halted as soon as this tick is final.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LastTick {
+    pub tick: Tick,
+}
 
 /// A control replica's shell to every other replica's: the stamp on its disk has this many of the lineage's starts.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use quayside_world::{Body, BodyId, StateSum, Tick};
+use quayside_world::{Body, BodyId, Digest, StateSum, Tick};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::address::GateId;
@@ -62,7 +62,8 @@ pub struct ResendScene {
     pub has_base: bool,
 }
 
-/// A gate to a node that steps `lot`: the exact final state of these bodies, if they were in that lot.
+/// A gate to a node that steps `lot`: the exact final state of these bodies, if they were in that lot. An archive is asked
+/// about the last ticks of the generation before, whatever their lot.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ExactQuery {
     pub lot: LotId,
@@ -77,4 +78,12 @@ pub struct ExactReply {
     pub found: Vec<(Tick, Packed<Body>)>,
     /// The node has that tick of the lot, and the body is not in it.
     pub absent: Vec<(Tick, BodyId)>,
+}
+
+/// An archive's reply to an [`ExactQuery`]. Nobody has announced these ticks to this gate, so it takes two archives' word.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EarlierReply {
+    pub wanted: Vec<(Tick, BodyId)>,
+    /// For each of those ticks that it has: the digest, and those of the wanted bodies that were in it.
+    pub ticks: BTreeMap<Tick, (Digest, Packed<Body>)>,
 }

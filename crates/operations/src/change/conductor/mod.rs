@@ -2,6 +2,7 @@
 
 mod confirming;
 mod history;
+mod last_tick;
 mod steps;
 mod watching;
 

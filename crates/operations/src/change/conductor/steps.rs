@@ -17,6 +17,7 @@ use quayside_host::{Config, bundles, keys};
 use quayside_store::archive::Claim;
 use quayside_world::Tick;
 
+use super::last_tick::LastTick;
 use super::watching::{Directors, roll, until};
 use super::{Conductor, PATIENCE, UNDECIDED, history, settle_draft};
 use crate::change::carrying::{Carrier, put};
@@ -168,24 +169,31 @@ impl Conductor {
             carrier.send_ahead()?;
             self.order(&needed, Order::Sync, PATIENCE)?;
         }
+        let mut is_sent = None;
         if only_checks {
             return Ok(());
         } else if self.plan.switches {
             carrier.follow()?;
             // Every tick after the kept checkpoint is stepped again in the stop: here, and then by the archives.
-            let is_kept = Directors::of(&self.old_file(), &self.token)?.see_pass("kept_tick", None, PATIENCE);
+            let directors = Directors::of(&self.old_file(), &self.token)?;
+            let is_kept = directors.see_pass("kept_tick", None, PATIENCE);
             ensure!(is_kept, "no checkpoint is being kept; mend what `quayside status` names first");
+            let last = LastTick::name(&self.old_file(), &self.token, &directors);
             tell(Step::Halting);
             (course.halted, carrier.patience) = (Some(Instant::now()), self.change.longest_stop);
+            is_sent = last.as_ref().and_then(LastTick::await_final);
             self.order(&needed, Order::Halt, carrier.patience)?;
             tell(Step::Computing);
             let voter = self.change.voters.keys().next().expect("there is a control group");
-            course.opens_after = Some(carrier.finish([&self.found[voter].build.commit, &self.wish.build])?);
+            let builds = [&*self.found[voter].build.commit, &self.wish.build];
+            course.opens_after = Some(carrier.finish(last.map(|it| it.tick), builds)?);
             tell(Step::Sending);
             carrier.send()?;
         }
         tell(Step::Syncing);
-        self.order(&needed, Order::GetReady, carrier.patience)
+        self.order(&needed, Order::GetReady, carrier.patience)?;
+        thread::sleep(is_sent.map_or(Duration::ZERO, |at| at.saturating_duration_since(Instant::now())));
+        Ok(())
     }
 
     /// With the operator's keys.

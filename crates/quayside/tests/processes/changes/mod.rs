@@ -6,12 +6,18 @@ mod sizes;
 mod stalls;
 mod truthful;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use quayside_client::Update;
 use quayside_cluster::Address;
 use quayside_cluster::protocol::address::MachineId;
 use quayside_host::Config;
@@ -19,6 +25,9 @@ use quayside_host::config::Post;
 use quayside_operations::change::{Conductor, Step, Wish};
 use quayside_operations::launcher::Signal;
 use quayside_server::Operator;
+use quayside_store::archive::History;
+use quayside_wire::{Finding, KEPT_TICKS, Tier};
+use quayside_world::Intent;
 
 use self::deployment::{Attempt, Deployment};
 use self::stalls::{StallWatch, story};
@@ -540,14 +549,13 @@ fn up_is_changed_in_place_and_its_folder_goes_on_so() {
     });
 }
 
-#[test]
-#[should_panic(expected = "the last tick before the switch: Ok(NoLongerKept)")]
-fn the_last_final_ticks_can_be_asked_for_after_a_switch() {
+/// Asks for the tick that is so many before the old generation's last.
+fn ask_after_a_switch(before_the_last: u64) -> Result<Finding, quayside_client::Error> {
     let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
     let up = Up::start(top.path(), 3);
     let finding = run(async {
         let (client, body) = up.join().await;
-        // An expected failure cannot be skipped, so this one sits a stall out.
+        // It sits a stall out.
         wait_until("the change is made", || {
             wait_until("no change is open", || !top.path().join("show/change/staged").exists());
             let stalls = StallWatch::start();
@@ -564,11 +572,141 @@ fn the_last_final_ticks_can_be_asked_for_after_a_switch() {
             opening.is_some()
         });
         act(&client).await;
-        client.exact(opening.unwrap().after.0, body).await
+        let began = std::time::Instant::now();
+        loop {
+            match client.exact(opening.as_ref().unwrap().after.0 - before_the_last, body).await {
+                Ok(Finding::TryAgain) if began.elapsed() < crate::PATIENCE => {
+                    tokio::time::sleep(Duration::from_millis(300)).await
+                }
+                finding => break finding,
+            }
+        }
     });
     up.stop(Signal::INT);
-    assert!(
-        matches!(finding, Ok(quayside_wire::Finding::Found(..))),
-        "the last tick before the switch: {finding:?}"
-    );
+    finding
+}
+
+#[test]
+fn the_last_final_ticks_can_be_asked_for_after_a_switch() {
+    let finding = ask_after_a_switch(0);
+    assert!(matches!(finding, Ok(Finding::Found(..))), "the last tick before the switch: {finding:?}");
+}
+
+#[test]
+#[should_panic(expected = "the oldest kept tick before the switch: Ok(NoLongerKept)")]
+fn each_of_the_last_120_final_ticks_can_be_asked_for_after_a_switch() {
+    let finding = ask_after_a_switch(KEPT_TICKS);
+    let is_told = matches!(finding, Ok(Finding::Found(..) | Finding::Absent));
+    assert!(is_told, "the oldest kept tick before the switch: {finding:?}");
+}
+
+/// On a computer that is too busy for P4, `change` does not wait for the last tick. So this waits for a switch at which it is not.
+#[test]
+fn a_player_is_sent_every_final_tick_up_to_a_switch() {
+    let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
+    let up = Up::start(top.path(), 3);
+    let (finals, (mut client, _)) = (Mutex::new(BTreeSet::new()), run(up.join()));
+    let (mut shards, is_over) = ([2, 1].into_iter().cycle(), AtomicBool::new(false));
+    let openings = || History::of(&up.config).ok()?.last_stretch().ok().map(|it| it.opening);
+    let play = async {
+        while !is_over.load(Relaxed) {
+            match tokio::time::timeout(Duration::from_millis(100), client.next()).await {
+                Ok(Ok(Update::Scene { tick, tier: Tier::Final { .. }, .. })) => {
+                    finals.lock().unwrap().insert(tick);
+                    drop(client.act(Intent::default().and_jump()));
+                }
+                Ok(Err(error)) => panic!("the player has failed: {error}"),
+                _ => {}
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| run(play));
+        let switch = AssertUnwindSafe(|| {
+            wait_until("a switch costs no final tick", || {
+                let before = openings().flatten().map(|it| it.tick);
+                let line = format!("change --config show/cluster.toml --shards {}", shards.next().unwrap());
+                if !String::from_utf8_lossy(&quayside(top.path(), &line).stdout).contains("Ticks stood still")
+                {
+                    return false;
+                }
+                let mut opening = None;
+                wait_until("its opening is stored", || {
+                    opening = openings().flatten().filter(|it| Some(it.tick) > before);
+                    opening.is_some()
+                });
+                let last = opening.unwrap().after.0;
+                let missed = Vec::from_iter(
+                    (last - 20).through(last).filter(|it| !finals.lock().unwrap().contains(it)),
+                );
+                println!("the generation ends with tick {last}, and the player has missed {missed:?}");
+                missed.is_empty()
+            })
+        });
+        let outcome = catch_unwind(switch);
+        is_over.store(true, Relaxed);
+        outcome.unwrap_or_else(|failure| resume_unwind(failure));
+    });
+    up.stop(Signal::INT);
+}
+
+#[test]
+fn a_machine_whose_ledger_is_damaged_in_a_switch_does_as_the_others_have_decided() {
+    story(|| {
+        let (mut cluster, mut generation) = (Deployment::open(3, ""), 1);
+        for fatal in [Step::Checking, Step::Sending, Step::Switching] {
+            let outcome = conduct(&mut cluster, fatal, |cluster| {
+                cluster.kill(1);
+                fs::write(cluster.home(1).changes().join("ledger.json"), "{\"open\": nu").unwrap();
+                cluster.start(1);
+            });
+            let before = std::mem::replace(&mut generation, cluster.settle());
+            assert_eq!(generation > before, outcome.is_ok());
+            wait_until("its replica is back", || {
+                cluster.operator().status(part("control-1")).is_ok_and(|it| it.ready)
+            });
+        }
+        cluster.close();
+    });
+}
+
+#[test]
+fn a_second_change_tells_the_store_of_a_shorter_history_that_the_first_could_not() {
+    story(|| {
+        let (cluster, program) = (Deployment::open(3, "--store store"), Path::new(PROGRAM));
+        let (record, mut config) = (cluster.path("store/retention.json"), cluster.config());
+        wait_until("the store keeps all", || fs::remove_file(&record).is_ok());
+        // No file can take a folder's place.
+        wait_until("it takes no record", || {
+            fs::create_dir(&record).is_ok() || fs::remove_file(&record).is_err()
+        });
+        config.history.keep_for = "30d".parse().ok();
+        config.save().unwrap();
+        let (status, said) = cluster.try_change(program, "");
+        assert!(status == Some(1) && said.contains("has not been told"), "{said}");
+
+        fs::remove_dir(&record).unwrap();
+        History::of(&config).unwrap().agree_to(Default::default()).unwrap();
+        assert!(cluster.change(program, "").contains("is as its file says"));
+        assert!(fs::read_to_string(&record).unwrap().contains("30d"));
+    });
+}
+
+#[test]
+fn status_names_an_archive_that_stands_by_and_cannot_reach_the_store() {
+    let mut cluster = Deployment::open(3, "--store store");
+    let status = |cluster: &Deployment| {
+        String::from_utf8(quayside(cluster.top.path(), "status --config show/cluster.toml").stdout).unwrap()
+    };
+    wait_until("history is stored", || crate::worlds::archived(&cluster.config()).0 > 0);
+    assert!(!status(&cluster).contains("finds no history"));
+    let machine = cluster.config().parts[&part("archive-2")].machine.0;
+    cluster.kill(machine);
+    let mut its_own = Config::load(&cluster.file_of(machine)).unwrap();
+    its_own.store = cluster.path("not-mounted").display().to_string();
+    its_own.save().unwrap();
+    cluster.start(machine);
+    wait_until("status names it", || {
+        status(&cluster).contains("archive-2 cannot reach its store: it finds no history")
+    });
 }

@@ -227,7 +227,7 @@ fn one_who_only_stands_costs_two_files_a_minute_and_every_tick_of_theirs_can_be_
         Vec::from_iter(hall.history.follow(&stretch, Tick::OPENING).flat_map(|it| it.unwrap().0.entries));
     assert!(entries[20..].iter().all(|it| it.tick_events.member_hashes == [MemberHash::of([VISITOR])]));
     let opening = hall.history.state(&stretch, Tick::OPENING).unwrap();
-    let replayed = crate::archive::replay(&opening, stretch.rules().unwrap(), &entries).unwrap();
+    let replayed = crate::archive::chain::replay(&opening, stretch.rules().unwrap(), &entries).unwrap();
     assert_eq!(replayed.world().digest(), hall.digests[11 * 1800 - 1]);
 
     let kept = Checkpoint {
@@ -261,7 +261,7 @@ fn restored_from(store: &std::path::Path, take_over: bool) -> (Tick, Digest) {
     let lost = &history.stretches().unwrap()[0];
     let entries = Vec::from_iter(history.follow(lost, Tick::OPENING).flat_map(|it| it.unwrap().0.entries));
     let opening = history.state(lost, Tick::OPENING).unwrap();
-    let replayed = crate::archive::replay(&opening, lost.rules().unwrap(), &entries).unwrap();
+    let replayed = crate::archive::chain::replay(&opening, lost.rules().unwrap(), &entries).unwrap();
     (findings.whole_through, replayed.world().digest())
 }
 

@@ -112,32 +112,51 @@ pub struct OldInputs {
     tag: u64,
     gathering: Gathering,
     sealed: Tick,
-    read: usize,
 }
 
 impl OldInputs {
     pub fn new(pull: &PullInputs) -> OldInputs {
-        OldInputs { tag: pull.tag, gathering: Gathering::new(pull), sealed: Tick::OPENING, read: 0 }
+        OldInputs { tag: pull.tag, gathering: Gathering::new(pull), sealed: Tick::OPENING }
     }
 
     pub fn take(&mut self, batch: &Batch) {
         if !self.wants_more() {
             return;
         }
-        let from = self.gathering.from;
         for (tick, inputs) in &batch.accepted {
             inputs.iter().for_each(|&input| self.gathering.offer(*tick, input));
-            self.read += if (from..=self.sealed.next()).contains(tick) { inputs.len() } else { 0 };
         }
         self.sealed = self.sealed.max(batch.sealed);
     }
 
     pub fn wants_more(&self) -> bool {
-        let Gathering { from, through, .. } = self.gathering;
-        self.sealed < through && (self.sealed < from || self.read <= MOST_INPUTS_IN_AN_ANSWER)
+        // Most of a tick's inputs are logged several seals before its own.
+        let answered: usize = self.gathering.inputs.range(..=self.sealed).map(|(_, it)| it.len()).sum();
+        self.sealed < self.gathering.through && answered <= MOST_INPUTS_IN_AN_ANSWER
     }
 
     pub fn answer(self) -> Option<Inputs> {
         (self.sealed >= self.gathering.from).then(|| self.gathering.answer(self.tag, self.sealed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// As in a show, each tick's inputs come nine seals before its own.
+    #[test]
+    fn an_answer_from_the_disk_stops_at_the_first_tick_that_makes_it_too_long() {
+        let input = |body| Input { body: BodyId(body), number: InputNumber(1), intent: Default::default() };
+        let last_tick = |only| {
+            let bodies = Whose::Sealed { through: Tick(100), only };
+            let mut old_inputs = OldInputs::new(&PullInputs { tag: 0, from: Tick(11), bodies });
+            for sealed in (1..60).map(Tick) {
+                let accepted = vec![(sealed + 9, (0..10_000).map(input).collect())];
+                old_inputs.take(&Batch { accepted, sealed, ..Batch::default() });
+            }
+            old_inputs.answer().expect("its first tick is sealed").sealed
+        };
+        assert_eq!([last_tick(None), last_tick(Some((0..1000).map(BodyId).collect()))], [Tick(17), Tick(40)]);
     }
 }

@@ -46,5 +46,6 @@ These gained nothing that showed, and were dropped: asking at once when a halo's
 ## What is left
 
 - **Catching up goes only as fast as packets are spare.** With networks 70% busy, half a second's stop of the log makes ticks late for 3 s, against P7's 2.
-- **A zone's lanes stay in their zone.** If it has two machines and loses one, the other gets all of its lanes. In a model of six machines that were 55% busy, ticks were then late for seconds in some runs.
+- **A zone's lanes stayed in their zone.** If it had two machines and lost one, the other got all of its lanes. In a model of six machines that were 55% busy, ticks were then late for seconds in some runs.
+  A machine now takes a lane for its zone's sake only while it has no more than the mean load and one owner's. Of 27 lots it then has 21 lanes, where the mean is 16, and six lots are in two zones until the machine is back. With a whole lot of slack it had 23. The model was not run again.
 - **Lots are sized by processor time alone,** though each more lot is 96 scenes a tick.

@@ -52,8 +52,19 @@ pub fn reassign(
     let work = in_use as u32 * WHOLE_LOT;
     let fair_load = work.div_ceil(nodes.values().filter(|node| node.fit).count().max(1) as u32) + OWNING;
     let sound = nodes.values().filter(|it| it.fit && !it.slow && !it.avoided).map(|it| it.machine).collect();
-    let mut assigner =
-        Assigner { nodes, sound, in_use, fair_load, owned, loads, machine_loads, machine_owns };
+    let machines = BTreeSet::from_iter(nodes.values().filter(|it| it.fit).map(|it| it.machine)).len() as u32;
+    let fair_machine_load = work.div_ceil(machines.max(1)) + OWNING;
+    let mut assigner = Assigner {
+        nodes,
+        sound,
+        in_use,
+        fair_load,
+        fair_machine_load,
+        owned,
+        loads,
+        machine_loads,
+        machine_owns,
+    };
     assignment.lots().for_each(|(lot, assigned)| assigner.count_load(lot, assigned, 1));
     // Evening out the load can wait for a quiet moment, and goes a lot at a time so that loads hold still.
     let mut may_even_out = assignment.lots().all(|(lot, assigned)| assigner.is_settled(lot, assigned));
@@ -81,6 +92,8 @@ struct Assigner<'a> {
     in_use: usize,
     /// The most that a node has when the load is even: the mean, and one lot that it owns.
     fair_load: u32,
+    /// The same of a machine. Its nodes share its network, however many of them are idle.
+    fair_machine_load: u32,
     /// These counts leave out the lot that is being decided. Owners are evened out first, and understudies then
     /// fill the gaps.
     owned: BTreeMap<NodeId, u32>,
@@ -197,9 +210,12 @@ impl Assigner<'_> {
         self.idlest(others.filter(|&node| !self.is_slow(node)).filter(helps))
     }
 
-    /// Whether it is in a zone that these lack, and has room. A zone of few nodes is not given a lane of every lot.
+    /// Whether it is in a zone that these lack, and has room. A zone of few nodes or machines is not given a lane of every lot.
     fn would_spread(&self, node: NodeId, lanes: &[NodeId]) -> bool {
-        !self.shares_a_zone(node, lanes) && self.load(node) <= self.fair_load
+        let machine_load = self.machine_loads.get(&self.machine(node)).copied().unwrap_or(0);
+        !self.shares_a_zone(node, lanes)
+            && self.load(node) <= self.fair_load
+            && machine_load <= self.fair_machine_load
     }
 
     fn shares_a_zone(&self, node: NodeId, others: &[NodeId]) -> bool {
@@ -419,6 +435,34 @@ mod tests {
         cluster.assert_sound();
         let lanes = cluster.assignment.by_lot.iter().filter(|assigned| assigned.has(NodeId(0))).count();
         assert!(lanes <= 7, "{lanes}");
+    }
+
+    #[test]
+    fn the_last_machine_of_a_zone_is_not_given_all_of_its_lanes_though_it_has_idle_nodes() {
+        let (machines, lots) = (6, 27);
+        let mut cluster = TestCluster::in_zones(162, 0, |machine| machine % 3);
+        (cluster.machine_of, cluster.lots) = (|node| node % 6, lots);
+        cluster.settle();
+        let lanes = |cluster: &TestCluster, machine| {
+            cluster
+                .assignment
+                .by_lot
+                .iter()
+                .flat_map(LotAssignment::nodes)
+                .filter(|it| it.0 % machines == machine)
+                .count()
+        };
+        cluster.alive.retain(|node| node % machines != 0);
+        cluster.settle();
+        assert!(
+            (1..machines).all(|machine| lanes(&cluster, machine) <= 22),
+            "{:?}",
+            [1, 2, 3, 4, 5].map(|it| lanes(&cluster, it))
+        );
+        cluster.alive.extend(0..162);
+        cluster.settle();
+        let zones = |assigned: &LotAssignment| BTreeSet::from_iter(assigned.nodes().map(|it| it.0 % 3)).len();
+        assert!(cluster.assignment.by_lot.iter().all(|assigned| zones(assigned) == 3));
     }
 
     #[test]

@@ -85,8 +85,14 @@ impl Planner {
         let &PlanInput { sizing, fits, lots, .. } = plan_input;
         let (budget, most) = (sizing.largest_island(fits) as u32, sizing.largest_group(fits) as u32);
         let mut kept = islands_that_fit(census, budget, Sizing::heaviest(census.time(), lots));
-        let reaches = reaches(census.people.len(), &mut kept);
-        self.throngs.keep_together(census, budget, most, &mut kept);
+        let mut reaches = reaches(census.people.len(), &mut kept);
+        let throngs = self.throngs.keep_together(census, budget, most, &mut kept);
+        // Where no two nodes could take a throng, reach would only chain its islands into lumps that change with every survey.
+        reaches
+            .iter_mut()
+            .zip(throngs)
+            .filter(|&(_, size)| size > 2 * most)
+            .for_each(|(reach, _)| *reach = 0.0);
         spread(&Courses::of(&census.people), &reaches, most, &mut kept);
         PlacementUnits::of(census, kept, sizing)
     }

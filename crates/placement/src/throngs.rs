@@ -41,10 +41,17 @@ struct Square {
 impl Throngs {
     /// `kept` groups the islands that are kept whole. Joins each throng that has enough in large ones, unless that makes a group of
     /// more than `most` bodies, or takes too long.
-    pub fn keep_together(&mut self, census: &mut Census, budget: u32, most: u32, kept: &mut Kept) {
+    /// Gives the size of each person's throng, unless no island is large.
+    pub fn keep_together(
+        &mut self,
+        census: &mut Census,
+        budget: u32,
+        most: u32,
+        kept: &mut Kept,
+    ) -> Vec<u32> {
         self.note_large_islands(census, budget);
         if self.in_large_island.is_empty() {
-            return;
+            return Vec::new();
         }
         let (mut throngs, mut squares, mut by_place) = (kept.clone(), Vec::new(), FxHashMap::default());
         for (index, person) in (0..).zip(&census.people) {
@@ -86,6 +93,7 @@ impl Throngs {
                 kept.join(root, index);
             }
         }
+        Vec::from_iter((0..census.people.len() as u32).map(|index| throngs.size(index)))
     }
 
     fn note_large_islands(&mut self, census: &mut Census, budget: u32) {

@@ -488,3 +488,9 @@ So we stopped the whole show as it began, took that out, and played 83ef539d fou
 - **What they did not give:** the worst input is missing for as long as before. Seals are later at p99, with 338 to 356 ms against 330 to 334, as is the answer. A leader now reads two copies of every input, and its followers' tunnels carry them too. We take that for the cause, and did not trace it.
 - **In the first run of 83ef539d two players were never sent one tick,** at 44.5 s, while a gate's bots waited 129 ms. af424dcd skipped none here. It is open.
 - In that run one control machine was slow, and only 13 of 1,200 ticks were stepped 20 ms or more after their seal, against 222 on the last set. That is all the evidence for [the shorter wait for marks](a-mark-and-its-second-disk.md).
+
+## The twenty-sixth question
+
+No fault has been played at a full house since the twins. How long are ticks late after each one, and what do they wait for? Does a zone's return still refuse inputs?
+Does a real power cut of every log machine, with five replicas, lose an acknowledged input? One computer holds neither the crowd nor the tunnels, and its kills keep unsynced writes.
+`peak-losses`, `peak-zone`, `bad-night` and the power cut are played once each, on a set like the last, taken as it comes.

@@ -14,7 +14,7 @@ mod space;
 
 use std::time::Duration;
 
-use catching_up::{Arrears, Download};
+use catching_up::{Arrears, Distance, Download};
 use leadership::{Election, HoldOff, Judge, LagMeter, LeaderTerm, RoundTrips};
 use overlap::Overlap;
 use quayside_cluster::protocol::address::{Group, ReplicaId};
@@ -83,6 +83,7 @@ pub struct Consensus {
     hold_off: HoldOff,
     arrears: Arrears,
     download: Option<Download>,
+    distance: Distance,
     pub space: Space,
     pub overlap: Overlap,
     next_overtake: Time,
@@ -115,6 +116,7 @@ impl Consensus {
             hold_off: HoldOff::default(),
             arrears: Arrears::new(layout.replicas),
             download: None,
+            distance: Distance::default(),
             space: Space::default(),
             overlap: Overlap::default(),
             next_overtake: Time::NEVER,
@@ -319,6 +321,7 @@ impl Consensus {
         }
         if was_heartbeat_due {
             self.ask_again_for_piece(now);
+            out.events.extend(self.measure_distance(now));
             self.space.wake(now, out);
             self.complain(now, out);
         }

@@ -368,7 +368,8 @@ impl Deed {
         let others = others.filter(|(other, ..)| discriminant(other) == discriminant(&part));
         let others = others.map(|&(_, machine, status)| (machine, status));
         // A replica that has been drained still votes. One that has just started does not, until it has heard the others.
-        let votes = |status: &Status| status.healthy && !status.unproven && !status.disk_refuses;
+        // And commits would wait for one that is far behind.
+        let votes = |it: &Status| it.healthy && !it.unproven && !it.catches_up && !it.disk_refuses;
         if let (Deed::Restart, Address::Log(..)) = (self, part) {
             return own.unproven || 2 * others.filter(|(_, status)| votes(status)).count() > replicas.into();
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use quayside_cluster::protocol::address::{Group, ReplicaId};
 use quayside_cluster::protocol::entry::{Entry, LogSnapshot};
 use quayside_cluster::protocol::message::{LogEnd, PeerEnvelope};
-use quayside_cluster::{Address, Layout, Message, Outbox};
+use quayside_cluster::{Address, Event, Layout, Message, Outbox};
 use quayside_wire::Time;
 
 use crate::{Consensus, Disk, DurableState, HardState, Job, Room, Settings, Store, ToApply, Write};
@@ -73,6 +73,8 @@ struct Machine {
     sends_until: Time,
     is_cut_off: bool,
     installed: Option<LogSnapshot>,
+    /// As it has told its operator.
+    catches_up: bool,
 }
 
 impl Machine {
@@ -88,8 +90,8 @@ impl Machine {
         let store = Store::load(&settings, files.state.clone(), &mut files, |_| Ok(()), |_| {}).unwrap();
         let mut log = Consensus::new(&settings, nonce, store);
         log.know_of_world();
-        let (jobs, sends_until, is_cut_off, installed) = Default::default();
-        Machine { log, files, jobs, sends_until, is_cut_off, installed }
+        let (jobs, sends_until, is_cut_off, installed, catches_up) = Default::default();
+        Machine { log, files, jobs, sends_until, is_cut_off, installed, catches_up }
     }
 }
 
@@ -160,7 +162,8 @@ impl Rig {
 
     fn turn(&mut self, nth: usize) {
         let (now, mut out) = (self.now, Outbox::<Job>::default());
-        let Machine { log, files, jobs, sends_until, is_cut_off, installed } = &mut self.machines[nth];
+        let Machine { log, files, jobs, sends_until, is_cut_off, installed, catches_up } =
+            &mut self.machines[nth];
         while let Some((_, job)) = jobs.pop_front_if(|(ends, _)| *ends <= now) {
             match job {
                 Job::Write(write) => (files.write(&write).unwrap(), log.written(now, &mut out)).0,
@@ -180,6 +183,11 @@ impl Rig {
         for to_apply in log.flush(now, &mut out) {
             if let ToApply::LogSnapshot(snapshot) = to_apply {
                 *installed = Some(snapshot);
+            }
+        }
+        for event in out.events {
+            if let Event::CatchesUp(is_so) = event {
+                *catches_up = is_so;
             }
         }
         for job in out.jobs {
@@ -321,4 +329,23 @@ fn a_follower_that_commits_wait_for_gets_all_that_the_network_carries() {
     rig.run_for(ms(100));
     rig.machines[1].is_cut_off = true;
     rig.catch_up_within(ms(1_100));
+}
+
+#[test]
+fn a_replica_that_is_trusted_says_that_it_catches_up_until_a_commit_would_not_wait_for_it() {
+    let mut rig = Rig::new();
+    rig.cut_off_for(ms(15_000));
+    rig.restart(RETURNER);
+    while !rig.machines[RETURNER].log.is_trusted() {
+        rig.step();
+    }
+    assert_eq!(Vec::from_iter(rig.machines.iter().map(|it| it.catches_up)), [false, false, true]);
+    let trusted = rig.now;
+    while rig.machines[RETURNER].catches_up {
+        assert!(rig.now.since(trusted) < ms(3_000), "it never says that it has caught up");
+        rig.step();
+    }
+    (rig.machines[1].is_cut_off, rig.longest_commit) = (true, Duration::ZERO);
+    rig.run_for(ms(500));
+    assert!(rig.longest_commit < ms(40), "a commit took {:?}", rig.longest_commit);
 }

@@ -73,6 +73,9 @@ impl Consensus {
         let (term_led, peer) = (self.term_led(), &mut self.election.peers[from.index()]);
         match &envelope.message {
             PeerMessage::Status(status) => {
+                if self.raft.leader() == Some(from) {
+                    self.distance.leaders_commit = status.course.commit;
+                }
                 (peer.fitness, peer.recovered) = (Some(status.fitness), status.recovery_report.recovered)
             }
             PeerMessage::Raft(answer)

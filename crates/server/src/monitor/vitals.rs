@@ -44,7 +44,7 @@ pub struct Status {
     /// For a log replica: it has not yet shown, since it started, that its disk lacks nothing. Until it has, no
     /// other disk of its group may be replaced.
     pub unproven: bool,
-    /// For a sim node: one of its lanes is still far behind the show.
+    /// For a sim node: one of its lanes is still far behind the show. For a log replica: it is far behind its leader.
     #[serde(default)]
     pub catches_up: bool,
     /// It has been asked to hand its work over.

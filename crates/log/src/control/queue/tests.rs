@@ -240,3 +240,17 @@ fn one_who_has_vanished_is_passed_over_and_nobody_else_though_no_leader_lasts_ov
         assert_eq!(line.entered, [1, 2, 3, 4, 5], "{term_s}");
     }
 }
+
+/// An open bug: each leader gives them their 15 s anew. See `journal/bugs/bug-sr1-elections-starve-the-last-director.md`.
+#[test]
+#[should_panic(expected = "nobody got in")]
+fn one_who_is_never_ready_is_passed_over_though_no_leader_lasts_over_a_few_seconds() {
+    let mut line = Line::of(30);
+    (line.never_ready, line.free) = (Some(0), 5);
+    for _ in 0..12 {
+        let unheard = std::mem::take(&mut line.queue).unheard(&line.list);
+        line.queue.inherit(&unheard);
+        line.run(5.0);
+    }
+    assert!(!line.entered.is_empty(), "nobody got in");
+}

@@ -65,4 +65,6 @@ The hail itself goes through to the leader and back, so a follower is kept only 
 
 **Cost.** Each director and archive hails the leader under seven times a second, where the leading director hailed every replica as often. A cut is found after 250 ms at most, and each follower that is tried in vain adds 100. Moving the lead took 700.
 
+On real processes, with every packet dropped between the leader and all gates, directors and archives, a newcomer got in after 0.3 s and a call was answered. Checkpoints and history went on, and the lead stayed.
+
 **Tests.** `all_get_in_and_calls_are_answered_though_each_control_replica_is_cut_from_another_gate_and_director`, and `log::tests::detours`. `a_call_is_answered_through_a_follower_that_lags_and_moves_no_lead` is the case that [was left open](bugs/bug-the-lead-went-to-a-lossy-machine.md).

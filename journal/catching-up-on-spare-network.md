@@ -52,6 +52,8 @@ In `catching_up::tests`, three replicas on 30 MB/s:
 | Restarted after 8 s | 221 ms | Under 10 ms |
 | Wiped, with a snapshot of 20 MB | 998 ms | Under 10 ms |
 
+On real processes on one computer, with 20,850 bans of 400 bytes, a control replica that had been down for 45 s was ready 0.6 s after its start. No tick was late, and the lead did not move.
+
 ## What it costs
 
 A replica is behind for longer, and its group has one to spare that much later. It gains about 9 MB/s in the model: 15 s take 6, and a wiped replica's 75 s of a peak would take about 30.

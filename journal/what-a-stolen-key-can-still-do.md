@@ -60,3 +60,6 @@ None of those was built.
   To limit it to the players who have come to it, a shard would need proof of each gate that a player turns to. That is either a ticket's check or a word from the control group, before the first input after each change of gate. Both are in an input's path just when a gate has failed, so neither was built.
 - A wrong result stops finality by design, since nothing says which of two machines is right. Provisional scenes cannot be checked at all.
 - A gate's key can still fill disks that cannot hold [80 s of four times the honest peak](bugs/bug-64-a-flooded-log.md). A lower quota would refuse what players are allowed to send.
+
+**An idea for the first of those, not built.** A gate already waits for the control group's word before a player's first input, to learn their body. That word could carry a tag for the gate, the body and its epoch, which shards check.
+But a resume would then have to show its ticket, which is 13,000 signatures when a zone is lost, and each replica of a shard would have to be shown each tag, again after every restart.

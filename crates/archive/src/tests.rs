@@ -1019,3 +1019,33 @@ fn every_archive_stores_a_dismissal_at_once_and_again_with_the_next_until_a_segm
         assert_eq!(rig.machines.each_ref().map(|it| &it.latest_calls[..]), [stored; 3]);
     }
 }
+
+/// The most segments that one upload has had, after the store was away for a minute in a venue of so many bodies.
+fn most_segments_in_an_upload(bodies: u32) -> u64 {
+    let (mut rig, mut most) = (Rig { shipping: Shipping::Failed, ..Rig::new() }, 0);
+    for tenth in 10..700 {
+        rig.run(100);
+        if tenth % 10 == 0 {
+            rig.log_kept(tenth * 3 - 15);
+            Arc::make_mut(&mut rig.cluster_state.kept).lots[0].1.count = bodies;
+        }
+        if tenth == 600 {
+            (rig.link, rig.shipping) = (Some(50.0), arrived());
+        }
+        let uploads = rig.machines.iter().flat_map(|it| &it.upload);
+        most = uploads.map(|it| it.tick_logs.len() as u64 / SEGMENT_TICKS).fold(most, u64::max);
+    }
+    most
+}
+
+#[test]
+fn an_archive_that_is_far_behind_holds_no_more_than_16_segments() {
+    assert!((2..=16).contains(&most_segments_in_an_upload(250_000)));
+}
+
+#[test]
+#[should_panic(expected = "segments of a festival at once")]
+fn an_archive_that_is_far_behind_holds_few_segments_of_a_festival() {
+    let most = most_segments_in_an_upload(250_000);
+    assert!(most <= 4, "it holds {most} segments of a festival at once");
+}

@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use quayside_cluster::Address;
-use quayside_cluster::protocol::message::Computer;
 use quayside_server::monitor::Usage;
 use serde::Serialize;
 
@@ -48,16 +47,7 @@ fn busiest(ready: &BTreeMap<Address, Usage>, lost: &BTreeSet<Address>) -> Option
             let moved: f32 = all(kind).filter(|(part, _)| lost.contains(part)).map(|(_, it)| it.cores).sum();
             moved * left(kind).filter(is_there).count() as f32 / left(kind).count() as f32
         };
-        let stays_on = |computer: &Computer| {
-            let there = || ready.iter().filter(|(_, it)| it.computer == Some(*computer));
-            let used = |is_lost| -> f32 {
-                there().filter(|it| lost.contains(it.0) == is_lost).map(|it| it.1.cores).sum()
-            };
-            // Other programs and the kernel stay too, and the host goes on taking its share.
-            let busy = there().map(|(_, it)| it.computer_busy).fold(0.0, f32::max);
-            used(false).max(busy - used(true))
-        };
-        let stays: f32 = computers.iter().map(stays_on).sum();
+        let stays: f32 = left(|_| true).filter(is_there).map(|it| it.cores).sum();
         percent(stays + comes(gates) + comes(sims), computers.iter().map(|it| f32::from(it.cores)).sum())
     };
     let frames = all(gates).map(|(_, it)| it.frontend_busy * f32::from(it.frontends)).sum();
@@ -85,23 +75,16 @@ impl fmt::Display for WorstLoss {
 
 #[cfg(test)]
 mod tests {
+    use quayside_cluster::protocol::message::Computer;
+
     use super::*;
 
     /// Three machines, each with a gate of two threads and a sim node.
     fn after_a_loss(cores: u16, frontend_busy: f32, lanes: f32) -> (&'static str, u32, bool) {
-        after_a_loss_among(Usage::default(), cores, frontend_busy, lanes)
-    }
-
-    fn after_a_loss_among(
-        others: Usage,
-        cores: u16,
-        frontend_busy: f32,
-        lanes: f32,
-    ) -> (&'static str, u32, bool) {
         let (mut ready, mut losses) = (BTreeMap::new(), Vec::new());
         for id in 0..3 {
             let [gate, sim]: [Address; 2] = ["gate", "sim"].map(|it| format!("{it}-{id}").parse().unwrap());
-            let idle = Usage { computer: Some(Computer { id, cores }), ..others };
+            let idle = Usage { computer: Some(Computer { id, cores }), ..Usage::default() };
             ready.insert(gate, Usage { frontends: 2, frontend_busy, cores: 2.0 * frontend_busy, ..idle });
             ready.insert(sim, Usage { loop_cores: lanes, cores: lanes, ..idle });
             losses.push((id.to_string(), BTreeSet::from([gate, sim])));
@@ -116,13 +99,5 @@ mod tests {
         assert_eq!(after_a_loss(8, 0.6, 0.2), ("the gates' threads", 90, false));
         assert_eq!(after_a_loss(8, 0.2, 0.8), ("the sim nodes", 120, false));
         assert_eq!(after_a_loss(2, 0.4, 0.4), ("the sim nodes' machines", 90, false));
-    }
-
-    #[test]
-    fn cores_that_other_programs_use_or_the_host_takes_are_no_room() {
-        let among =
-            |computer_busy| after_a_loss_among(Usage { computer_busy, ..Usage::default() }, 4, 0.4, 0.2);
-        assert_eq!(among(1.0), ("the gates' threads", 60, true));
-        assert_eq!(among(3.1), ("the sim nodes' machines", 90, false));
     }
 }

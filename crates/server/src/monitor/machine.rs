@@ -10,7 +10,6 @@ use quayside_host::Launch;
 use quayside_host::config::StorePlace;
 use quayside_host::files::Space;
 use quayside_host::timings::{RECENT, syncs};
-use rustix::thread::{CpuSet, sched_getaffinity};
 use serde::{Deserialize, Serialize};
 
 /// In each span of [`RECENT`].
@@ -22,9 +21,6 @@ pub struct Machine {
     pub sync_ms: Option<f64>,
     /// The share of the time that this machine's cores have lately wanted and its host has given to others.
     pub stolen: f64,
-    /// How many of the cores that this part may run on have just been busy, with anything but programs that give way.
-    #[serde(default)]
-    pub busy_cores: f64,
     /// The share of the time for which this part's loop has lately been ready to run, and had no core.
     pub kept_waiting: f64,
     /// By what it holds: `data` for the part's own folder, and `store` for a store that is a folder.
@@ -38,8 +34,6 @@ struct Totals {
     /// In the kernel's ticks.
     stolen: u64,
     wanted: u64,
-    /// On this process's cores.
-    busy: u64,
     waited: Duration,
 }
 
@@ -60,11 +54,6 @@ pub(super) fn watch(launch: &Launch, tell: impl Fn(Machine) -> bool + Send + 'st
                 sync_ms: syncs.slow_ms(),
                 stolen: now.stolen.saturating_sub(then.stolen) as f64
                     / wanted.max(one_core * rustix::param::clock_ticks_per_second() as f64),
-                busy_cores: totals.get(1).map_or(0.0, |last| {
-                    let span =
-                        (now.at - last.at).as_secs_f64() * rustix::param::clock_ticks_per_second() as f64;
-                    now.busy.saturating_sub(last.busy) as f64 / span
-                }),
                 kept_waiting: now.waited.saturating_sub(then.waited).as_secs_f64() / one_core,
                 disks: folders
                     .iter()
@@ -94,20 +83,14 @@ impl Totals {
     fn read() -> Totals {
         let [machine, thread] =
             ["/proc/stat", "/proc/self/schedstat"].map(|it| fs::read_to_string(it).unwrap_or_default());
-        let own = sched_getaffinity(Some(rustix::process::getpid())).unwrap_or_default();
-        Totals::parse(&machine, &thread, |core| core < CpuSet::MAX_CPU && own.is_set(core))
+        Totals::parse(&machine, &thread)
     }
 
-    fn parse(machine: &str, thread: &str, is_own: impl Fn(usize) -> bool) -> Totals {
+    fn parse(machine: &str, thread: &str) -> Totals {
         let [user, nice, system, _idle, _for_disks, hard, soft, stolen] = first_numbers(machine);
         let [_ran, waited] = first_numbers(thread);
         let wanted = user + nice + system + hard + soft + stolen;
-        let cores = machine.lines().skip(1).map_while(|line| line.strip_prefix("cpu")).map(first_numbers);
-        let own = cores.filter(|&[core, ..]: &[u64; 8]| is_own(core as usize));
-        let busy = own
-            .map(|[_, user, _nice, system, _idle, _for_disks, hard, soft]| user + system + hard + soft)
-            .sum();
-        Totals { at: Instant::now(), stolen, wanted, busy, waited: Duration::from_nanos(waited) }
+        Totals { at: Instant::now(), stolen, wanted, waited: Duration::from_nanos(waited) }
     }
 }
 
@@ -122,18 +105,8 @@ mod tests {
 
     #[test]
     fn stolen_time_is_set_against_the_time_that_was_wanted_and_not_against_idle_time() {
-        let totals = Totals::parse(
-            "cpu  50 1 20 9000 70 2 2 25 0 0\ncpu0 1 1 1 1 1 1 1 1 0 0\n",
-            "900 7000 3\n",
-            |_| true,
-        );
+        let totals =
+            Totals::parse("cpu  50 1 20 9000 70 2 2 25 0 0\ncpu0 1 1 1 1 1 1 1 1 0 0\n", "900 7000 3\n");
         assert_eq!((totals.stolen, totals.wanted, totals.waited), (25, 100, Duration::from_micros(7)));
-    }
-
-    #[test]
-    fn only_the_parts_own_cores_count_as_busy_and_not_with_programs_that_give_way() {
-        let machine =
-            "cpu  9 9 9 9 9 9 9 9\ncpu0 1 1 1 1 1 1 1 1\ncpu1 50 900 20 900 900 2 3 900\nintr 7 7\n";
-        assert_eq!(Totals::parse(machine, "", |core| core == 1).busy, 75);
     }
 }

@@ -12,9 +12,6 @@ const WEIGHT: f32 = 0.1;
 pub struct Usage {
     /// The cores that it may run on.
     pub computer: Option<Computer>,
-    /// How many of those have been busy, whether with parts, the kernel or any other program, or have waited for the host.
-    #[serde(default)]
-    pub computer_busy: f32,
     /// Cores used by the thread that runs the part, and by all of its threads.
     pub loop_cores: f32,
     pub cores: f32,

@@ -50,3 +50,19 @@ Each return makes the next wait four times as long, up to 21 minutes. We left th
 
 `status` adds up what gates and sim nodes tell the directors of their load, and divides it by the threads and cores that each loss would leave. It counts a lost part's fixed costs as if they moved, so it errs high.
 It knows nothing of the network, or of a replica that would have to lead. It has not been compared with a real loss at a full house.
+
+## The forecast against a real loss
+
+Three gates had a thread and a core each, on a busy computer. `status` was asked under load, one gate's machine was killed, and it was asked again 14 s later. One run each, in [room-for-a-lost-gate.json](../benchmarks/runs/room-for-a-lost-gate.json).
+
+| Players | Forecast for the threads | The busier thread then | Worst lag then |
+|---|---|---|---|
+| 600 | 40% | 48% | 362 ms |
+| 900, beside a program that wants half of each core | 40% | 41% | 316 ms |
+| 1,500 | 48% | 54% | 316 ms |
+| 2,400 | 98%, `NO SLACK` | 90% | 341 ms |
+
+So the forecast is within 8 points, and the warning comes before any tick is late. No run went so far that the loss could not be carried.
+
+**A wrong guess.** Y4's gates shared their machines with bots, so we also counted every other program's use of the cores, and stolen time. That said `NO SLACK` for 600 and 1,500 players, at 91% and 103%, and both losses were carried with room to spare.
+A gate sleeps often, so the scheduler lets it go ahead of a program that does not, and its thread's busy time already includes any wait. We took that out again.

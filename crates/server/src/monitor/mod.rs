@@ -131,9 +131,7 @@ impl Monitor {
         let vitals = Arc::downgrade(&monitor.vitals);
         machine::watch(launch, move |machine| {
             let Some(vitals) = vitals.upgrade() else { return false };
-            let status = &mut vitals.lock().expect("no holder panics").status;
-            status.usage.computer_busy = (machine.busy_cores / (1.0 - machine.stolen).max(0.01)) as f32;
-            status.machine = machine;
+            vitals.lock().expect("no holder panics").status.machine = machine;
             true
         })?;
         let post = config.post(*me)?;

@@ -21,21 +21,22 @@ And the rate of a gate whose player is changing gate or partner now leaves out a
 | Shows, with 60 far players and two long cues a second | Over the budget | Fullest second, kbit | With a late cue | Longest without own state |
 |---|---|---|---|---|
 | A cut of 9 s, before: 48 | 6 | 109.2 | 14 | 934 ms |
-| After: 36 | 0 | 99.4 | 0 | About 540 ms |
+| After: 240 | 0 | 99.6 | 0 | About 550 ms |
 | A drain, after: 54 | 0 | 99.2 | 0 | About 700 ms |
 
-The changes were not played apart. The fullest seconds are now those of a join, in which one bucket begins full and is emptied. That is within what the buckets allow.
+The changes were not played apart. The fullest seconds were then those of a join, in which a bucket that begins full is spent on the far crowd, and a partner steps in. That was still too near.
+So on every budget, what the player can do without now leaves room for all that a partner may send unbilled: the lent share and the overdraft, below. It costs up to 7 kbit/s of the next 200 and the whole crowd.
 
 ## Why no rule makes it certain
 
 We looked for a rule under which the sum cannot pass the budget, whatever each gate believes.
 
 - **Fixed shares** do that for two gates. But the own gate would never have over 197 of 300 kbit, and a typical player is sent 202. At 100 it would have 48, which final ticks and cues fill.
-- **A share is lent,** so a partner that steps in sends for up to 75 ms before its gate has stopped using it. That is 365 bytes at 100 kbit. The full budget has headroom for it.
+- **A share is lent,** so a partner that steps in sends for up to 75 ms before its gate has stopped using it. That is 365 bytes at 100 kbit.
 - **The overdraft** is 550 bytes for each gate. A partner's bucket cannot hold a long cue and the next frame, so without it one of them is late. Allowing it only where the last second has room would take a list of that second's packets.
 - **Three gates that cannot hear each other** must all send every tick for a round trip, or the death of two would cost one (P4). At 100 kbit that does not fit. It now takes a cut that begins during a change of partner.
 
-So the budget can still be passed by those amounts. It takes a bucket that is full as a second begins, and overdrawn as it ends.
+So a low budget can still be passed by three gates, or in a second that final ticks, cues and the nearest fill by themselves, from full buckets to overdrawn ones. We have seen neither since.
 
 ## At 300 kbit
 

@@ -72,3 +72,13 @@ That run was played again before these changes: 250 ticks were late, players wen
 - A thread whose round takes over 100 ms is *starved*. Its frames hold only the nearest and final ticks, its slices no longer give way to reading, and ticks that one packet cannot hold go in further ones.
 - A thread that is short of time sends lost ticks again, within its usual share of searches. It sent none, so every lost packet was a skipped tick.
 - A thread with no time to spare, whose partners have no room, says `Backlogged` with its frames. That stops copies and most repeats.
+
+With 2,600 players, whom both builds let in all but 42 of, one run each on a busy computer. The later build was the less optimised.
+
+| | Late ticks, of about 250 after the onset | Ticks that a player went without | Worst age, ms | Timely inputs accepted, % | Lost connections |
+|---|---|---|---|---|---|
+| [Before](../benchmarks/runs/one-computer/starved-gates-before.json) | 230 | 373,656 | 2,496 | 71.8 | 4,022 |
+| [After](../benchmarks/runs/one-computer/starved-gates-after.json) | 38 | 0 | 677 | 99.94 | 0 |
+
+Another run after, with 2,568 in, had 89 late and none skipped. The changes were not played apart, so "the larger part" is an inference.
+**Ticks are still late** whenever a round takes over about 160 ms: `a_gate_with_time_for_a_packet_in_every_sixth_tick_sends_final_ticks_in_time` is expected to fail. A gate that has no time for one packet to each player in that span cannot do better.

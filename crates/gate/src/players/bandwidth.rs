@@ -12,6 +12,7 @@
 
 use std::time::Duration;
 
+use quayside_cluster::timeouts::QUIET_FOR;
 use quayside_wire::{TICK, Time, Watch};
 use quayside_world::TICKS_PER_SECOND;
 
@@ -34,7 +35,7 @@ const FOR_SAVED_TICKS: usize = 5_900;
 const BACKUP_SHARE: usize = 45;
 /// One that stands in with the whole crowd has so many bytes for each tick. It begins only once the primary has left more than that unused.
 const STANDING_IN: usize = 1_025;
-/// Under the ceiling, what a player with a partner can do without leaves room for a bunch of so many ms more than they have told of. That is
+/// What a player with a partner can do without leaves room for a bunch of so many ms more than they have told of. That is
 /// for all that the gate cannot know yet: a path that has stood still again, a receipt that is held up, or a backup that has stepped in. Only those who
 /// are joining or catching up are sent so much. See `journal/slack-under-the-ceiling.md`.
 const UNTOLD_BUNCH_MS: usize = 75;
@@ -250,7 +251,7 @@ impl BandwidthBudget {
     /// so pass it by that much. No such budget is near the ceiling.
     pub fn room_at_last_call(&mut self, now: Time) -> usize {
         self.fill(now);
-        bytes(self.tokens + if self.may_be_short() { self.depths()[1] as i64 * BYTE } else { 0 })
+        bytes(self.tokens + self.overdraft() as i64 * BYTE)
     }
 
     /// On cues and look-ups. A backup's bucket may be too small to hold a long cue beside a frame, so a full one keeps nothing back.
@@ -352,7 +353,7 @@ impl BandwidthBudget {
         if self.sharing == Sharing::Nothing && self.may_be_short() { self.depths()[1] + TRICKLE } else { 0 }
     }
 
-    /// Its bucket and its trickle. The full budget has its headroom for those.
+    /// Its bucket and its trickle. On the full budget the room for an untold bunch holds those.
     fn for_a_third_gate(&self) -> usize {
         if self.sharing == Sharing::Move && !self.is_full() { self.depths()[1] + TRICKLE } else { 0 }
     }
@@ -390,8 +391,18 @@ impl BandwidthBudget {
     }
 
     fn work_out_widest(&mut self) {
-        self.widest =
-            [false, true].map(|it| self.line.min(self.rates[0]).min(self.rate_that_may_bunch(it) as u16));
+        let rates = [(false, self.rates[0]), (true, self.rates[0].saturating_sub(self.unbilled() as u16))];
+        self.widest = rates.map(|(it, rate)| self.line.min(rate).min(self.rate_that_may_bunch(it) as u16));
+    }
+
+    /// What a backup that steps in may send beyond its bucket and what the primary leaves it: its share until its last promise of
+    /// silence has run out, and its overdraft. What the player can do without leaves a reply's worth of that anyway.
+    fn unbilled(&self) -> usize {
+        (in_span(self.backup_rate(), QUIET_FOR) + self.overdraft()).saturating_sub(A_REPLY)
+    }
+
+    fn overdraft(&self) -> usize {
+        if self.may_be_short() { self.depths()[1] } else { 0 }
     }
 
     /// The most that keeps each second within the budget as it arrives, with a full bucket on top.
@@ -417,7 +428,7 @@ impl BandwidthBudget {
 
     #[inline]
     fn has_headroom(&self) -> bool {
-        self.is_full() && self.share == Share::Primary && self.lease != Time::NEVER
+        self.share == Share::Primary && self.lease != Time::NEVER
     }
 
     #[inline]
@@ -484,6 +495,26 @@ mod tests {
             }
             let (most, budget) = (fullest_second(&sent), bytes_a_second(kbit));
             assert!((budget * 85 / 100..=budget).contains(&most), "seed {seed}: {most} of {budget}");
+        }
+    }
+
+    /// The primary has sent all that the player can do without, and still takes the backup to be silent.
+    #[test]
+    fn no_second_passes_a_budget_as_a_backup_steps_in_unannounced_and_overdraws() {
+        for kbit in [100, 140, 200, 250, 300] {
+            let (mut sent, end) = (Vec::new(), Time(1_000_000));
+            let mut gates = [Share::Primary, Share::Backup].map(|share| BandwidthBudget::new(Time(0), share));
+            gates.iter_mut().for_each(|gate| gate.set_limits(kbit, None));
+            for now in (0..=end.0).step_by(5_000).map(Time) {
+                let is_covering = now + QUIET_FOR >= end;
+                gates[0].grant(now, Share::Primary, now + QUIET_FOR, Sharing::FinalTicks);
+                gates[1].grant(now, Share::Backup, if is_covering { end } else { now }, Sharing::FinalTicks);
+                let owed = gates[1].overdraft() * usize::from(now == end);
+                let rooms = [gates[0].spare(now), gates[1].room(now) + owed];
+                gates.iter_mut().zip(rooms).for_each(|(gate, bytes)| gate.spend(now, bytes));
+                sent.extend(rooms.map(|bytes| (now, bytes)));
+            }
+            assert!(fullest_second(&sent) <= bytes_a_second(kbit), "{kbit}: {}", fullest_second(&sent));
         }
     }
 

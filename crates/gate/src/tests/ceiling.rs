@@ -366,7 +366,7 @@ fn a_partners_thread_that_has_slept_through_two_stalls_covers_both() {
 #[test]
 fn a_partner_that_could_not_send_what_it_had_taken_on_covers_the_next_failure() {
     let mut pair = Pair::new();
-    pair.gates[0].starved_until = pair.now() + ms(110);
+    pair.unheard_until[0] = pair.now() + ms(150);
     pair.gates[1].gate.indexer_waits_until = pair.now() + ms(700);
     pair.run(ms(2_000));
     pair.gates.iter_mut().for_each(|rig| rig.packets.clear());

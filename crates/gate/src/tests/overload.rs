@@ -103,6 +103,14 @@ fn a_starved_gate_sends_only_the_nearest_and_skips_no_final_tick_not_even_one_th
     assert!(rig.heard(70_051).any(|(_, it)| matches!(it, Down::Backlogged { .. })));
 }
 
+/// A round takes 200 ms, and a final tick that has just missed one waits for all of the next.
+#[test]
+#[should_panic(expected = "final ticks were late")]
+fn a_gate_with_time_for_a_packet_in_every_sixth_tick_sends_final_ticks_in_time() {
+    let ages = final_ages(&overloaded_and_stalled(ms(2)), 70_051);
+    assert!(ages[45..].iter().all(|&age| age <= ms(500)), "final ticks were late: {ages:?}");
+}
+
 #[test]
 fn frames_that_endanger_final_ticks_do_not_give_way_to_packets_that_wait_to_be_read() {
     let mut rig = on_a_very_slow_machine(12);

@@ -58,10 +58,10 @@ fn sixteen_performers_and_eight_friends_are_shown_at_ten_hertz_from_kilometres_a
     assert!((17..=20).any(|body| shown(BodyId(body)).is_empty()), "they would have been shown anyway");
 }
 
-/// In a crowd that moves, a final tick in every frame is all that a partner's share of the full budget holds.
+/// A frame in every tick takes most of a partner's share of the full budget.
 #[test]
 fn a_partner_that_sends_every_final_tick_finds_room_for_a_long_cue_at_once() {
-    let crowd = Crowd { performers: 16, ..Crowd::scattered(1, 1, &[(3_000, [2.0, 2.0, 60.0, 60.0])]) };
+    let crowd = Crowd { performers: 16, ..Crowd::scattered(1, 1, &[(200, [2.0, 2.0, 4_000.0, 4_000.0])]) };
     let (mut rig, mut book, ticket) = (Rig::new(crowd, 2), CueBook::default(), &ticket(100));
     rig.gate.frontends[0].opened(rig.now, ConnectionId(100), Carrier::Datagrams);
     let (session, purpose) = (SessionId(0), Purpose::Partner { gate: 1 });
@@ -69,7 +69,7 @@ fn a_partner_that_sends_every_final_tick_finds_room_for_a_long_cue_at_once() {
     rig.run(ms(300));
     rig.tell(Address::Gate(GateId(1)), GateHeartbeat::default().into());
     rig.run(ms(600));
-    for _ in 0..3 {
+    for _ in 0..6 {
         let cue = CueDraft { topic: "lights".into(), data: "x".repeat(390).into(), ..CueDraft::default() };
         book.give(rig.tick(), None, &cue).unwrap();
         rig.packets.clear();
@@ -77,7 +77,6 @@ fn a_partner_that_sends_every_final_tick_finds_room_for_a_long_cue_at_once() {
         rig.run(ms(150));
         assert!(!rig.cue_messages(100).is_empty(), "the cue waits");
         rig.say(100, Seat(0), Up::Cue(CueUp::Heard(book.sheet().last())));
-        rig.run(ms(300));
         let finals = rig.scenes(100).filter(|(_, scene)| scene.is_final());
         let oldest = finals.map(|(at, scene)| at.since(SCHEDULE.start_of(scene.tick))).max();
         assert!(oldest.is_some_and(|age| age < ms(450)), "{oldest:?}");

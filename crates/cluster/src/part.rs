@@ -37,6 +37,11 @@ pub trait Part {
 
     fn next_wake(&self) -> Time;
 
+    /// Whether a tick is waiting for this part, so that a backlog of gates' inputs should stay unread in its next turn.
+    fn is_pressed(&self) -> bool {
+        false
+    }
+
     /// Whom to tell, every [`BUSY_EVERY`] for as long as the coming wake lasts, that this part is
     /// [`Busy`](crate::protocol::message::Busy). Whoever drives it does so from another thread.
     fn while_busy(&self) -> &[Address] {

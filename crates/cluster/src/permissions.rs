@@ -151,7 +151,8 @@ fn names_in(message: &Message) -> usize {
 
 /// Players' inputs and joins, and whatever gates tell each other, draw no more than they bring.
 fn is_question(to: Address, message: &Message) -> bool {
-    !matches!(to, Address::Gate(_)) && !matches!(message, Message::Submit(_) | Message::SessionRequest(_))
+    !matches!(to, Address::Gate(_))
+        && !matches!(message, Message::Submit(_) | Message::MoreInputs(_) | Message::SessionRequest(_))
 }
 
 #[cfg(test)]

@@ -43,9 +43,9 @@ const _: () = {
 pub const SEAL_WAITS_FOR: Duration = Duration::from_millis(30);
 /// A gate whose inputs have been left over in every wake for this long is told that the shard is backlogged, and as often again.
 pub const BACKLOGGED_AFTER: Duration = Duration::from_millis(100);
-/// An input that has waited this long at a replica is dropped. It is longer than a first election takes, with a second candidate.
+/// An input that has waited this long unread, or at a follower, is dropped. It is longer than a first election takes, with a second candidate.
 pub const INTAKE_KEEPS_FOR: Duration = Duration::from_millis(200);
-/// A backlogged shard is sent no input again sooner than this.
+/// A backlogged shard is sent no input again sooner than this. Its leader keeps what it has read for as long.
 pub const BACKLOGGED_RESEND_AFTER: Duration = Duration::from_millis(400);
 /// For this long after the shard last said so, a gate tells its players.
 pub const BACKLOG_BELIEVED_FOR: Duration = Duration::from_millis(350);
@@ -61,6 +61,10 @@ const _: () = {
     assert!(
         micros(INTAKE_KEEPS_FOR) < micros(BACKLOGGED_RESEND_AFTER),
         "a backlogged shard would be sent what it still has"
+    );
+    assert!(
+        micros(INPUT_WINDOW) + micros(GRACE) + micros(SEAL_WAITS_FOR) < micros(BACKLOGGED_RESEND_AFTER),
+        "a leader would drop inputs that it could still accept"
     );
     assert!(
         outlasts(BACKLOG_BELIEVED_FOR, BACKLOGGED_AFTER, 2),

@@ -9,13 +9,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use quayside_cluster::protocol::calls::Unconfirmed;
-use quayside_cluster::protocol::message::LogEnd;
+use quayside_cluster::protocol::message::{Answers, LogEnd};
 use quayside_cluster::{Address, Message, Outbox};
 use quayside_wire::Time;
 
 use super::marks::Saved;
 use super::shard::Seals;
-use super::{AT_ONCE, Job, Machine};
+use super::{Job, Machine};
 
 /// A reply that has waited this long is overdue: the usual keepers are slow, or have no majority. Those in reserve are then
 /// asked too, and one disk is enough.
@@ -90,8 +90,8 @@ pub struct HeldReplies {
     queues: [VecDeque<Held>; 4],
     /// That of the last reply to be dropped, until some keeper's disk has its mark.
     untold: Option<LogEnd>,
-    /// Some wait only for the next turn.
-    is_due: bool,
+    /// Some wait only for a turn that has a share for them.
+    has_free: bool,
 }
 
 impl HeldReplies {
@@ -134,7 +134,7 @@ impl HeldReplies {
         out: &mut Outbox<Job>,
     ) -> bool {
         let mut sent = 0;
-        self.is_due = false;
+        self.has_free = false;
         for queue in &mut self.queues {
             for held in queue.iter_mut().take_while(|held| seals.is_some() && saved.covers(held.entry, true))
             {
@@ -145,6 +145,15 @@ impl HeldReplies {
             while let Some(mut held) =
                 queue.pop_front_if(|held| is_free(held) && (sent < share || held.answers() == 0))
             {
+                if let Message::Answers(answers) = &mut held.message
+                    && answers.singles.len() > share
+                {
+                    let singles = answers.singles.split_off(share);
+                    queue.push_front(Held {
+                        message: Answers { singles, ..Answers::default() }.into(),
+                        ..held
+                    });
+                }
                 sent += held.answers();
                 let is_overdue = held.is_overdue(now);
                 if let (Message::Inputs(answer), Some(seals)) = (&mut held.message, seals) {
@@ -155,7 +164,7 @@ impl HeldReplies {
                 }
                 out.messages.push((held.to, held.message));
             }
-            self.is_due |= share > 0 && queue.front().is_some_and(is_free);
+            self.has_free |= queue.front().is_some_and(is_free);
             while let Some(held) = queue.pop_front_if(|held| now >= held.since + DROPPED_AFTER) {
                 self.untold = self.untold.max(Some(held.entry));
             }
@@ -172,8 +181,8 @@ impl HeldReplies {
     }
 
     /// Whether the last turn's share has left answers over.
-    pub fn is_due(&self) -> bool {
-        self.is_due && self.needs_mark().is_some()
+    pub fn has_free(&self) -> bool {
+        self.has_free && self.needs_mark().is_some()
     }
 
     /// Whether no keeper's disk has been reached for so long that replies have been dropped.
@@ -192,9 +201,6 @@ impl HeldReplies {
     }
 
     pub fn next_wake(&self, now: Time) -> Time {
-        if self.is_due() {
-            return now + AT_ONCE;
-        }
         let ends = |held: &Held| [held.overdue_after, DROPPED_AFTER].map(|wait| held.since + wait);
         let oldest = self.queues.iter().filter_map(VecDeque::front);
         oldest.flat_map(ends).filter(|&end| end > now).min().unwrap_or(Time::NEVER)
@@ -205,12 +211,12 @@ impl HeldReplies {
 mod tests {
     use quayside_cluster::protocol::address::{Group, NodeId, ReplicaId, ShardId};
     use quayside_cluster::protocol::entry::Entry;
-    use quayside_cluster::protocol::message::{Answers, Inputs};
+    use quayside_cluster::protocol::message::Inputs;
     use quayside_world::Tick;
 
     use super::*;
-    use crate::encode;
     use crate::shard::{Batch, Shard};
+    use crate::{AT_ONCE, encode};
 
     /// When a reply leaves whose mark one keeper saves after so many milliseconds, and a majority after so many.
     fn leaves_after_ms(is_a_shards: bool, [by_one, by_most]: [u64; 2]) -> u64 {

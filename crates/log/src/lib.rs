@@ -139,8 +139,18 @@ trait Machine: Send {
         usize::MAX
     }
 
-    /// This turn has sent that share, and the next comes at once.
-    fn left_answers_over(&mut self, _now: Time) {}
+    /// Whether the last turn has left answers that wait for nothing but such a share.
+    fn note_free_answers(&mut self, _has_some: bool) {}
+
+    /// See [`Part::is_pressed`].
+    fn is_pressed(&self) -> bool {
+        false
+    }
+
+    /// Returns whether the next turn is to come at once.
+    fn sent_share_of_answers(&mut self, _now: Time, has_more: bool) -> bool {
+        has_more
+    }
 
     /// The messages from the `first` on wait for no mark, and leave as this turn ends.
     fn sends(&mut self, _now: Time, _first: usize, _out: &mut Outbox<Job>) {}
@@ -339,6 +349,7 @@ impl Replica {
                 || self.marks.contradicts(&self.log)
         };
         self.log.set_behind_the_world(self.leading_term.is_some() && is_behind());
+        self.machine.note_free_answers(self.replies.has_free());
         self.machine_due = self.machine.wake(now, &mut self.log, out);
         if self.log.may_compact(now)
             && let Some(snapshot) = self.machine.take_snapshot()
@@ -374,9 +385,9 @@ impl Replica {
         if self.replies.release(now, saved, self.machine.seals(), self.machine.share_of_answers(now), out) {
             self.log.end_long_turn(now);
             self.unapplied.extend(self.log.flush(now, out));
-        }
-        if self.replies.is_due() {
-            self.machine.left_answers_over(now);
+            if self.machine.sent_share_of_answers(now, self.replies.has_free()) {
+                self.machine_due = self.machine_due.min(now + AT_ONCE);
+            }
         }
         if self.replies.is_overdue(now) {
             self.machine.ask_keepers_in_reserve(now, &self.log, out);
@@ -493,6 +504,10 @@ impl Part for Replica {
 
     fn next_wake(&self) -> Time {
         self.log.next_wake().min(self.machine_due)
+    }
+
+    fn is_pressed(&self) -> bool {
+        self.machine.is_pressed()
     }
 
     fn refused_by(&mut self, peer: Address) {

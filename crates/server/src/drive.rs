@@ -98,6 +98,7 @@ impl<P: Part> Duty for Driven<P> {
         }
         out.jobs.drain(..).for_each(|job| workers.begin(job));
         shell.dispatch(out);
+        shell.set_pressed(part.is_pressed());
         Ok((!shell.may_leave(self.draining && part.is_drained())).then(|| shell.rest(part.next_wake())))
     }
 

@@ -44,6 +44,8 @@ const BACKOFF_STEP: Duration = Duration::from_millis(50);
 const ELECTIONS_BEFORE_BACKOFF: f64 = 2.0;
 /// A replica waits longer by twice its own steady lag, about what its election would take, and by this much at most.
 const MOST_RELUCTANCE: Duration = Duration::from_millis(50);
+/// Within that, it waits this much longer if it would be overloaded as a leader. Its leader's turns are long, and its own would be too.
+const OVERLOADED_RELUCTANCE: Duration = Duration::from_millis(20);
 const HEARTBEATS_BETWEEN_STATUSES: u64 = 5;
 
 /// What this replica knows of another one in its group.
@@ -85,6 +87,8 @@ pub struct Election {
     pub peers: Vec<PeerReplica>,
     pub draining: bool,
     pub is_overloaded: bool,
+    /// It follows, and would be overloaded if it led.
+    pub expects_overload: bool,
     pub transfer_began: Time,
     pub transfer_patience: Duration,
     /// The last tick that this replica could seal, by what it has heard from the other groups.
@@ -116,6 +120,7 @@ impl Election {
             peers: vec![PeerReplica::default(); replicas.into()],
             draining: false,
             is_overloaded: false,
+            expects_overload: false,
             transfer_began: Time::default(),
             transfer_patience: Duration::ZERO,
             may_seal: Tick::OPENING,
@@ -128,6 +133,7 @@ impl Election {
     }
 
     pub fn note_leader(&mut self, now: Time, leader: ReplicaId, term: u64) {
+        self.expects_overload = false;
         if self.last_leader.is_some() && self.last_term != term {
             self.unsettling.add(now);
             self.hasty.add(now);
@@ -237,7 +243,10 @@ impl Consensus {
             0 => {
                 let before_me =
                     self.raft.others().filter(|&other| self.campaigns_after(other)).count() as u32;
-                FIRST_CAMPAIGNS_AFTER + STAGGER * before_me + (self.lag.steady_lag() * 2).min(MOST_RELUCTANCE)
+                let extra = if election.expects_overload { OVERLOADED_RELUCTANCE } else { Duration::ZERO };
+                FIRST_CAMPAIGNS_AFTER
+                    + STAGGER * before_me
+                    + (self.lag.steady_lag() * 2 + extra).min(MOST_RELUCTANCE)
             }
             ballots => {
                 (ELECTION_TIMEOUT + STAGGER * self.place_in_line(self.me))

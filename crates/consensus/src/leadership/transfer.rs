@@ -72,6 +72,11 @@ impl Consensus {
         self.election.is_overloaded = is_overloaded;
     }
 
+    /// This replica follows, and would be overloaded if it led. That holds until it next hears a leader.
+    pub fn expect_overload(&mut self) {
+        self.election.expects_overload = true;
+    }
+
     /// Whether this replica follows, and would take over more than its leader can do.
     pub fn would_inherit_overload(&self) -> bool {
         let is_overloaded = |peer: &PeerReplica| peer.fitness.is_some_and(|it| it.is_overloaded);

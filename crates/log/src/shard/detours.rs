@@ -69,8 +69,9 @@ struct Missed {
 struct Silence {
     since: Time,
     told: Time,
-    /// When the first answers left after the gate had told of it.
-    answered: Option<Time>,
+    /// Some turn has made answers since the gate first told of it. They had left by the time that it next did.
+    is_answered: bool,
+    answers_left_by: Option<Time>,
     are_answers_lost: bool,
 }
 
@@ -107,6 +108,11 @@ impl Detours {
         self.hear(now, gate).pass_on(now, gate, submit, out);
     }
 
+    /// Some of its inputs are here, and still unread.
+    pub fn hear_of_more(&mut self, now: Time, gate: GateId) {
+        self.hear(now, gate);
+    }
+
     pub fn hear_report(&mut self, now: Time, gate: GateId, report: Heard, out: &mut Outbox<Job>) {
         let caller = self.hear(now, gate);
         if let Some(leader) = caller.wanted_by(now) {
@@ -123,9 +129,11 @@ impl Detours {
     /// Only a silence that outlasts an answer shows that answers are lost, and not just slow.
     pub fn hear_unanswered(&mut self, now: Time, gate: GateId, Unanswered { since }: Unanswered) {
         let silence = &mut self.gates.entry(gate).or_default().silence;
-        let answered = silence.as_ref().filter(|it| it.since == since).and_then(|it| it.answered);
-        let are_answers_lost = answered.is_some_and(|answered| now >= answered + APART);
-        *silence = Some(Silence { since, told: now, answered, are_answers_lost });
+        let answered = silence.as_ref().filter(|it| it.since == since && it.is_answered);
+        let answers_left_by = answered.map(|it| it.answers_left_by.unwrap_or(now));
+        let (is_answered, are_answers_lost) =
+            (answered.is_some(), answers_left_by.is_some_and(|it| now >= it + APART));
+        *silence = Some(Silence { since, told: now, is_answered, answers_left_by, are_answers_lost });
     }
 
     /// For a leader.
@@ -202,7 +210,7 @@ impl Detours {
                 caller.is_missed(now) || caller.silence.as_ref().is_some_and(|it| it.are_answers_lost);
             match message {
                 Message::Answers(answers) => {
-                    caller.silence.iter_mut().for_each(|it| _ = it.answered.get_or_insert(now));
+                    caller.silence.iter_mut().for_each(|it| it.is_answered = true);
                     let copy = || Answers { passed_from: Some(self.me), ..answers.clone() };
                     copies.extend(is_cut.then(|| Detour::Answers(gate, copy())));
                 }

@@ -101,6 +101,12 @@ pub struct Shard {
     pace: Pace,
     /// As of this wake. A leader may not while it hands over.
     may_propose: bool,
+    /// Since the last wake, some gate's inputs have been left [unread](crate::Unread).
+    has_unread: bool,
+    has_free_answers: bool,
+    is_pressed: bool,
+    /// The last seal that had been applied when the last wake ended. Word of a later one has yet to leave.
+    told_sealed: Tick,
     quotas: Quotas,
     repeats: Repeats,
     pull_queue: PullQueue,
@@ -133,6 +139,10 @@ impl Shard {
             inputs_in_a_wake: INPUTS_DECIDED_IN_A_WAKE,
             pace: Pace::default(),
             may_propose: false,
+            has_unread: false,
+            has_free_answers: false,
+            is_pressed: false,
+            told_sealed: Tick::OPENING,
             quotas: Quotas::default(),
             repeats: Repeats::default(),
             pull_queue: PullQueue::default(),
@@ -155,7 +165,7 @@ impl Shard {
 
     fn submit(&mut self, now: Time, gate: Address, submit: Submit) {
         match &self.uncommitted {
-            Some(uncommitted) => self.intake.add(now, gate, submit.inputs, uncommitted.sealed),
+            Some(_) => self.intake.add(now, gate, submit.inputs),
             None => self.standby.add(now, gate, submit.inputs),
         }
     }
@@ -195,15 +205,24 @@ impl Shard {
         }
     }
 
-    /// How many more inputs a leader may decide in this wake. One that stays slow has one share under way at a time, and none
-    /// beside a seal. That is a share or two in a tick if commits take long, so it must not follow from a mere stall.
-    /// A slow one decides none while it hands over: they would be thrown away, and its successor would wait for them.
+    /// When the first seal is due of which this replica has not told, unless that waits for the control group.
+    fn seal_due(&self) -> Time {
+        let schedule = self.schedule().filter(|_| self.told_sealed < self.control_sealed);
+        schedule.map_or(Time::NEVER, |it| it.window_closes(self.told_sealed.next()) + GRACE)
+    }
+
+    /// A slow replica neither decides nor answers while it hands over or follows, as its successor would wait.
+    fn stands_aside(&self, now: Time) -> bool {
+        !self.may_propose && self.pace.is_slow(now)
+    }
+
+    fn may_decide(&self, now: Time, has_answers: bool) -> bool {
+        !self.stands_aside(now) && self.pace.may_decide(now, self.seal_due(), has_answers)
+    }
+
+    /// How many more inputs a leader may decide in this wake.
     fn room(&self, now: Time) -> usize {
-        let is_under_way =
-            |it: &Uncommitted| it.sealed > self.state.sealed || it.owed() >= self.inputs_in_a_wake;
-        if (self.pace.is_slow(now) && !self.may_propose)
-            || (self.pace.stays_slow(now) && self.uncommitted.as_ref().is_some_and(is_under_way))
-        {
+        if !self.may_decide(now, self.has_free_answers) {
             return 0;
         }
         let wakes =
@@ -220,7 +239,9 @@ impl Shard {
     fn serve_intake(&mut self, now: Time) {
         let mut room = if self.intake.is_empty() { 0 } else { self.room(now) };
         let is_a_share = room == self.inputs_in_a_wake;
-        while let Some((gate, inputs)) = self.intake.take(now, room) {
+        let sealed = self.uncommitted.as_ref().map_or(self.state.sealed, |it| it.sealed);
+        while let Some((gate, inputs)) = self.intake.take(now, sealed, room) {
+            self.pace.note_work();
             room = room.saturating_sub(inputs.iter().map(|it| it.run().weight()).sum());
             self.decide(now, gate, inputs);
         }
@@ -364,7 +385,7 @@ impl Shard {
         let timetable = self.timetable();
         let Some(uncommitted) = &mut self.uncommitted else { return };
         for (gate, inputs) in uncommitted.unscheduled.release(now, timetable) {
-            self.intake.add(now, gate, inputs, uncommitted.sealed);
+            self.intake.add(now, gate, inputs);
         }
     }
 
@@ -390,7 +411,7 @@ impl Shard {
         let Some(uncommitted) = &mut self.uncommitted else { return false };
         let late = uncommitted.held.release(now, schedule, uncommitted.sealed);
         let any = has_lapses || !late.is_empty();
-        late.into_iter().for_each(|(gate, inputs)| self.intake.add(now, gate, inputs, uncommitted.sealed));
+        late.into_iter().for_each(|(gate, inputs)| self.intake.add(now, gate, inputs));
         if any {
             self.serve_intake(now);
         }
@@ -539,19 +560,35 @@ impl Machine for Shard {
             / self.inputs_in_a_wake as f32
     }
 
-    /// A slow leader sends none beside a seal, or while it hands over.
     fn share_of_answers(&self, now: Time) -> usize {
-        let is_awaited =
-            self.uncommitted.as_ref().is_some_and(|it| it.sealed > self.state.sealed || !self.may_propose);
-        if is_awaited && self.pace.is_slow(now) { 0 } else { self.inputs_in_a_wake }
+        let has_time = !self.stands_aside(now) && self.pace.may_answer(now, self.seal_due());
+        if has_time { self.inputs_in_a_wake } else { 0 }
     }
 
-    fn left_answers_over(&mut self, now: Time) {
-        self.pace.note_full_wake(now);
+    fn note_free_answers(&mut self, has_some: bool) {
+        self.has_free_answers = has_some;
+    }
+
+    fn is_pressed(&self) -> bool {
+        self.is_pressed
+    }
+
+    /// A slow leader's turn outlasts its heartbeat, so it is woken anyway.
+    fn sent_share_of_answers(&mut self, now: Time, has_more: bool) -> bool {
+        let goes_on = has_more && !self.pace.stays_slow(now);
+        self.pace.note_work();
+        if goes_on {
+            self.pace.note_full_wake(now);
+        }
+        goes_on
     }
 
     fn sends(&mut self, now: Time, first: usize, out: &mut Outbox<Job>) {
         self.detours.copy_replies(now, first, out);
+        (self.told_sealed, self.has_unread) = (self.state.sealed, false);
+        let ends = self.pace.end_of_wake(now);
+        self.is_pressed =
+            ends >= self.seal_due() && (self.uncommitted.is_none() || !self.may_decide(ends, false));
     }
 
     fn set_leading(&mut self, leads: bool, _: &mut Outbox<Job>) {
@@ -567,6 +604,10 @@ impl Machine for Shard {
             Message::Submit(submit) if let Address::Gate(gate) = from => {
                 self.detours.hear_inputs(now, gate, &submit, out);
                 self.submit(now, from, submit)
+            }
+            Message::MoreInputs(_) if let Address::Gate(gate) = from => {
+                self.has_unread = true;
+                self.detours.hear_of_more(now, gate);
             }
             Message::Unanswered(unanswered) if let Address::Gate(gate) = from => {
                 self.detours.hear_unanswered(now, gate, unanswered)
@@ -603,8 +644,11 @@ impl Machine for Shard {
 
     fn wake(&mut self, now: Time, log: &mut Consensus, out: &mut Outbox<Job>) -> Time {
         self.pace.begin_wake(now);
-        if log.would_inherit_overload() {
+        let follows = log.term_led().is_none();
+        let would_be_overloaded = log.would_inherit_overload() || (follows && self.has_unread);
+        if would_be_overloaded {
             self.pace.presume_slow(now);
+            log.expect_overload();
         }
         log.set_overloaded(self.intake.is_overloaded(now) || self.pace.stays_slow(now));
         self.may_propose = log.may_propose();
@@ -622,10 +666,12 @@ impl Machine for Shard {
             self.propose(now, log);
         }
         self.serve_intake(now);
-        if self.uncommitted.is_some() && self.intake.is_empty() && self.after_overdue_seals.is_empty() {
+        let has_nothing_waiting =
+            self.intake.is_empty() && self.after_overdue_seals.is_empty() && !self.has_unread;
+        if has_nothing_waiting && (self.uncommitted.is_some() || (follows && !would_be_overloaded)) {
             self.pace.note_caught_up();
         }
-        self.intake.tidy(now, self.uncommitted.is_some());
+        self.intake.tidy(now, self.uncommitted.as_ref().map(|it| it.sealed));
         self.warn_of_backlog(now, out);
         self.quotas.tidy(now);
         log.may_seal(self.control_sealed);

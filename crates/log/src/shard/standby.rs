@@ -11,10 +11,11 @@ use quayside_cluster::protocol::message::Submitted;
 use quayside_cluster::timeouts::INTAKE_KEEPS_FOR;
 use quayside_wire::Time;
 
-use super::intake::MOST_INPUTS;
 use super::state::ShardState;
 
-/// A leader decides a gate's inputs in order. So if this many in a row are in the log, so are those before them. Fewer might
+/// Of one gate. Beyond these the oldest go.
+const MOST_INPUTS: usize = 1 << 16;
+/// A leader that keeps up decides a gate's inputs in order. So if this many in a row are in the log, so are those before them. Fewer might
 /// all be copies of what another gate has sent. A wrong guess only leaves an input for its gate to send again.
 const SAMPLE: usize = 64;
 

@@ -84,6 +84,10 @@ impl Logic {
             Logic::Gate(gate) => gate.turn(turn),
         }
     }
+
+    pub fn is_pressed(&self) -> bool {
+        matches!(self, Logic::Log(replica, _) if replica.part.is_pressed())
+    }
 }
 
 impl<P: Part> Timed<P> {

@@ -135,7 +135,8 @@ impl Process {
             let steps = out.events.iter().filter(|it| matches!(it, Event::Stepped { .. })).count() as u32;
             self.spend(own + costs.step * steps / 4);
             self.counts.spent[1] += by_workers;
-            let wakes = if self.unread.is_empty() { wakes } else { at };
+            self.unread.set_pressed(self.logic.is_pressed());
+            let wakes = if self.unread.is_due() { at } else { wakes };
             self.wakes = self.inbox.iter().map(|it| it.at).fold(wakes, Duration::min);
             self.events.extend(out.events.into_iter().map(|event| (self.free, event)));
             let has_halos = out.messages.iter().any(|(_, it)| matches!(it, Message::Halo(_)));

@@ -84,13 +84,29 @@ fn an_overload_of_eight_times_what_it_can_do_makes_no_tick_late() {
     assert!(late.is_none(), "ticks were late: one took {late:?}");
 }
 
-/// Bug 81, as far as it is left: a turn's share that takes longer than a tick.
+fn worst_tick_at_twenty_times(seed: u64) -> Duration {
+    let slow_log = SlowLog { during: TOO_MUCH, each: Duration::from_millis(50), flood: 0 };
+    one_show(seed, |script| Script { steady: true, slow_log: slow_log.clone(), ..script })
+        .received
+        .worst_finality
+}
+
+/// A turn's share takes longer than a tick here. While reading, deciding and answering shared a seal's turns, every show had a
+/// tick of over 480 ms.
+#[test]
+fn at_twenty_times_what_a_shard_can_do_no_tick_takes_470_ms_and_half_of_the_shows_have_none_late() {
+    let worst: Vec<_> = (0..8).into_par_iter().map(worst_tick_at_twenty_times).collect();
+    assert!(worst.iter().filter(|&&it| it <= quayside_wire::FINAL_WITHIN).count() >= 4, "{worst:?}");
+    assert!(worst.iter().all(|&it| it < Duration::from_millis(470)), "{worst:?}");
+}
+
+/// Bug 81, as far as it is left: a change of leader among turns that long. Few shows have one, and any change deals them anew.
 #[test]
 #[should_panic(expected = "ticks were late")]
 fn an_overload_of_twenty_times_what_a_shard_can_do_makes_no_tick_late() {
-    let shows = with_a_log_that_does(20).into_iter();
-    let worst = Vec::from_iter(shows.map(|show| show.received.worst_finality));
-    assert!(worst.iter().all(|&it| it <= quayside_wire::FINAL_WITHIN), "ticks were late, by up to {worst:?}");
+    let worst = (0..256).into_par_iter().map(worst_tick_at_twenty_times);
+    let late = worst.find_any(|&it| it > quayside_wire::FINAL_WITHIN);
+    assert!(late.is_none(), "ticks were late: one took {late:?}");
 }
 
 /// It has the time for nearly all of them. When each stall was taken for a slow machine, one in twenty was refused.

@@ -88,7 +88,20 @@ impl Detector {
 
     /// Whether it has been in touch for long enough to have heard from everybody.
     pub fn may_judge(&self, now: Time) -> bool {
-        self.hears_the_log(now) && now.since(self.log.1) >= SETTLE_AFTER_BLACKOUT
+        self.is_in_touch_for(now, SETTLE_AFTER_BLACKOUT)
+    }
+
+    /// Whether it has heard these nodes, and every spare has had its turn. To add lanes to theirs then takes no judgement.
+    pub fn may_add_to(&self, now: Time, mut nodes: impl Iterator<Item = NodeId>) -> bool {
+        self.is_in_touch_for(now, SPARE_HEARTBEAT_EVERY)
+            && nodes.all(|node| {
+                self.heard.known().any(|it| it == Member::Node(node))
+                    && !self.has_failed(now, Member::Node(node))
+            })
+    }
+
+    fn is_in_touch_for(&self, now: Time, span: Duration) -> bool {
+        self.hears_the_log(now) && now.since(self.log.1) >= span
     }
 
     pub fn vote(&self, now: Time) -> Option<Hearing> {

@@ -16,7 +16,7 @@ The model now has `--kilobyte-ns`. `cargo run --example healing` has one shard a
 
 *A follower that is behind is sent as much as one that is level, and one piece of 64 KiB more in each round trip* (`consensus::catching_up`). The first half makes sure that it gains on any line. The second sets no rate: it takes more of a faster network, and less from a follower whose disk is slow.
 
-A snapshot goes without its summary, which its receiver fetches piece by piece. So a repeat costs a few bytes, and the leader copies nothing. If nothing has been committed for 200 ms the group may need that follower, and entries go at full speed.
+A snapshot goes without its summary, which its receiver fetches piece by piece. On a long line it asks for the next after 20 ms, without waiting ([why](bugs/bug-bc1-a-snapshot-that-never-comes.md)). So a repeat costs a few bytes, and the leader copies nothing. If nothing has been committed for 200 ms the group may need that follower, and entries go at full speed.
 
 It only delays or drops Raft's messages, as a network might, so the model checker's rules are untouched.
 

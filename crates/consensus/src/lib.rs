@@ -316,7 +316,7 @@ impl Consensus {
         if self.is_blank() {
             self.roll_call.ask(now, out);
         }
-        if self.has_waited_for_a_leader(now) && self.download.is_none() {
+        if self.has_waited_for_a_leader(now) {
             self.raft.ask_for_state(was_heartbeat_due);
         }
         if was_heartbeat_due {

@@ -1,6 +1,8 @@
 //! A long snapshot is sent without its summary, which may have tens of megabytes. Whoever needs it fetches that piece by piece,
 //! and then takes the message as if it had only now come. So it costs the sender nothing to repeat one.
 
+use std::time::Duration;
+
 use quayside_cluster::protocol::address::ReplicaId;
 use quayside_cluster::protocol::entry::LogSnapshot;
 use quayside_cluster::protocol::message::{
@@ -11,8 +13,11 @@ use quayside_wire::Time;
 use super::{PIECE, PIECE_PATIENCE};
 use crate::Consensus;
 
-/// After so many requests in a row with no answer, the sender is taken to have gone, or to have another snapshot.
-const MOST_UNANSWERED: u32 = 5;
+/// On a long line the next piece is asked for this soon, though the last has not come. That is what a busy shard sends any
+/// follower, and brings the longest summary before its sender has cut its log again.
+const SLOWEST_ASKING: Duration = Duration::from_millis(20);
+/// In bytes. As much as Raft lets be in flight.
+const MOST_ASKED_AHEAD: usize = 32 * PIECE;
 
 #[derive(Debug)]
 pub struct Download {
@@ -22,8 +27,12 @@ pub struct Download {
     index: u64,
     length: usize,
     summary: Vec<u8>,
-    asked: Time,
-    unanswered: u32,
+    /// The offset of the next piece to ask for, and when the last was asked for.
+    asked: (usize, Time),
+    /// When it last grew, or asked for everything again.
+    awaited_since: Time,
+    /// When another replica first offered a snapshot, unless this one has grown since.
+    rivalled: Option<Time>,
 }
 
 fn snapshot_in(message: &mut PeerMessage) -> Option<&mut LogSnapshot> {
@@ -101,17 +110,34 @@ impl Consensus {
             _ => {}
         }
         self.forget_stale_download();
-        match &mut self.download {
-            Some(download) if (download.from, download.index) == (from, index) => {
-                download.envelope = envelope
+        // Witnesses are asked in turn, and must not keep undoing each other's work.
+        let (is_a_leaders, patience) =
+            (matches!(envelope.message, PeerMessage::Raft(_)), self.patience_with(now, from));
+        if let Some(it) = &mut self.download {
+            if (it.from, it.index) == (from, index) {
+                it.envelope = envelope;
+                return None;
             }
-            download => {
-                let summary = Vec::with_capacity(length);
-                *download =
-                    Some(Download { from, envelope, index, length, summary, asked: now, unanswered: 0 });
-                self.ask_for_piece(now);
+            let takes_over = match it.from == from {
+                true => index > it.index,
+                false => is_a_leaders || now.since(*it.rivalled.get_or_insert(now)) > patience,
+            };
+            if !takes_over {
+                return None;
             }
         }
+        let (summary, asked) = (Vec::with_capacity(length), (0, now));
+        self.download = Some(Download {
+            from,
+            envelope,
+            index,
+            length,
+            summary,
+            asked,
+            awaited_since: now,
+            rivalled: None,
+        });
+        self.ask_for_piece(now);
         None
     }
 
@@ -121,13 +147,14 @@ impl Consensus {
             |it: &&mut Download| (it.from, it.index, it.summary.len()) == (from, piece.index, piece.offset);
         let download = self.download.as_mut().filter(is_next)?;
         download.summary.extend_from_slice(&piece.bytes);
-        download.unanswered = 0;
-        let Some(Download { mut envelope, summary, .. }) =
-            self.download.take_if(|it| it.summary.len() >= it.length)
-        else {
-            self.ask_for_piece(now);
+        (download.awaited_since, download.rivalled) = (now, None);
+        if download.summary.len() < download.length {
+            if download.asked.0 <= download.summary.len() {
+                self.ask_for_piece(now);
+            }
             return None;
-        };
+        }
+        let Download { mut envelope, summary, .. } = self.download.take()?;
         snapshot_in(&mut envelope.message)?.summary = summary.into();
         Some(envelope)
     }
@@ -140,18 +167,29 @@ impl Consensus {
         });
     }
 
+    fn patience_with(&self, now: Time, sender: ReplicaId) -> Duration {
+        PIECE_PATIENCE + 2 * self.round_trips.to(now, sender).unwrap_or_default()
+    }
+
     fn ask_for_piece(&mut self, now: Time) {
-        self.download.take_if(|it| it.unanswered == MOST_UNANSWERED);
-        if let Some(download) = &mut self.download {
-            (download.asked, download.unanswered) = (now, download.unanswered + 1);
-            let request = GetSummary { index: download.index, offset: download.summary.len() };
-            self.raft.send(download.from, PeerMessage::GetSummary(request));
+        let Some(download) = &mut self.download else { return };
+        let offset = download.asked.0.max(download.summary.len());
+        if offset < download.length.min(download.summary.len() + MOST_ASKED_AHEAD) {
+            download.asked = (offset + PIECE, now);
+            self.raft
+                .send(download.from, PeerMessage::GetSummary(GetSummary { index: download.index, offset }));
         }
     }
 
-    /// Called in every heartbeat.
+    /// Called in every heartbeat. What has come is kept however long the rest takes.
     pub(crate) fn ask_again_for_piece(&mut self, now: Time) {
-        if self.download.as_ref().is_some_and(|it| now.since(it.asked) > PIECE_PATIENCE) {
+        self.forget_stale_download();
+        let patience = self.download.as_ref().map(|it| self.patience_with(now, it.from));
+        let Some((download, patience)) = self.download.as_mut().zip(patience) else { return };
+        if now.since(download.awaited_since) > patience {
+            (download.asked.0, download.awaited_since) = (download.summary.len(), now);
+        }
+        if now.since(download.asked.1) >= SLOWEST_ASKING {
             self.ask_for_piece(now);
         }
     }

@@ -100,6 +100,8 @@ struct Rig {
     machines: Vec<Machine>,
     /// Each way.
     delay: Duration,
+    /// Added to what the returner is sent.
+    returners_delay: Duration,
     /// One message in so many is lost.
     loses_one_in: Option<u32>,
     rng: fastrand::Rng,
@@ -124,6 +126,7 @@ impl Rig {
             now: Time(1 << 50),
             machines: (0..3).map(|nth| Machine::start(nth, opening(), 1)).collect(),
             delay: ms(1),
+            returners_delay: Duration::ZERO,
             loses_one_in: None,
             rng: fastrand::Rng::with_seed(1),
             mail: BTreeMap::new(),
@@ -203,7 +206,8 @@ impl Rig {
             self.longest_queue = self.longest_queue.max(sends_until.since(now));
             self.sent += 1;
             if self.loses_one_in.is_none_or(|count| self.rng.u32(..count) > 0) {
-                self.mail.insert((*sends_until + self.delay, self.sent), (nth, to.index(), envelope));
+                let delay = self.delay + self.returners_delay * u32::from(to.index() == RETURNER);
+                self.mail.insert((*sends_until + delay, self.sent), (nth, to.index(), envelope));
             }
         }
     }
@@ -244,6 +248,14 @@ impl Rig {
         };
         while !has_caught_up(&self.machines) {
             assert!(self.now.since(began) < longest, "it has not caught up");
+            self.step();
+        }
+    }
+
+    fn run_until_installed_within(&mut self, longest: Duration) {
+        let began = self.now;
+        while self.machines[RETURNER].installed.is_none() {
+            assert!(self.now.since(began) < longest, "the snapshot has not come");
             self.step();
         }
     }
@@ -307,6 +319,38 @@ fn a_long_snapshot_arrives_whole_though_messages_are_lost_and_it_is_replaced_on_
     assert!(
         installed.summary == summary && installed.index == rig.machines[LEADER].log.raft.snapshot().index
     );
+}
+
+/// The control group cuts its log every 20 s, and then has another.
+#[test]
+fn a_long_snapshot_arrives_within_ten_seconds_however_long_the_round_trip() {
+    for (delay, has_a_leader) in [(60, true), (650, true), (650, false)] {
+        let mut rig = Rig::new();
+        let summary = rig.compact();
+        rig.wipe_the_returner();
+        (0..RETURNER).filter(|_| !has_a_leader).for_each(|nth| rig.restart(nth));
+        (rig.returners_delay, rig.longest_queue) = (ms(delay), Duration::ZERO);
+        rig.run_until_installed_within(ms(10_000));
+        assert!(rig.machines[RETURNER].installed.as_ref().is_some_and(|it| it.summary == summary));
+        assert!(rig.longest_queue < ms(10), "a message waited {:?}", rig.longest_queue);
+    }
+}
+
+#[test]
+fn a_snapshot_goes_on_from_where_it_was_after_a_cut_and_from_a_witness_after_its_leaders_death() {
+    for (is_cut, within) in [(true, 900), (false, 2_000)] {
+        let mut rig = Rig::new();
+        let summary = rig.compact();
+        rig.wipe_the_returner();
+        rig.run_for(ms(1_000));
+        assert!(rig.machines[RETURNER].installed.is_none());
+        match is_cut {
+            true => rig.cut_off_for(ms(3_000)),
+            false => rig.machines[LEADER].is_cut_off = true,
+        }
+        rig.run_until_installed_within(ms(within));
+        assert!(rig.machines[RETURNER].installed.as_ref().is_some_and(|it| it.summary == summary));
+    }
 }
 
 /// Nobody leads until the wiped one has the log of a witness.

@@ -55,6 +55,10 @@ impl RoundTrips {
         self.0[other.index()] = None;
     }
 
+    pub fn to(&self, now: Time, other: ReplicaId) -> Option<Duration> {
+        self.trips(now).find(|&(it, _)| it == other.index()).map(|(_, trip)| trip)
+    }
+
     /// The shortest recent round trip. If even this is long, the delay is at this replica's own end, or everywhere.
     pub fn quickest(&self, now: Time) -> Option<Duration> {
         self.trips(now).map(|(_, trip)| trip).min()

@@ -1,11 +1,12 @@
 //! The calls of `operate` that are about cues and the set list.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use quayside_host::misuse;
 use quayside_server::api::ApiClient;
 use quayside_server::api::cues::{NewCue, Programme};
+use quayside_server::ask::Refused;
 use quayside_store::feed::record::Record;
 use quayside_world::TICKS_PER_SECOND;
 
@@ -64,7 +65,7 @@ pub enum SetCall {
 
 impl Call {
     pub fn make(self, api: &ApiClient) -> anyhow::Result<String> {
-        let (method, path, body) = match self {
+        let (method, path) = match self {
             Call::Cue { topic, data, tick, for_s } => {
                 let cue = serde_json::to_string(&NewCue {
                     topic,
@@ -80,15 +81,27 @@ impl Call {
                 let file = file.unwrap_or_default();
                 let list = quayside_host::typed::text(&file)
                     .map_err(|why| misuse!("cannot read {}: {why}", file.display()))?;
-                (if replace { "PUT" } else { "POST" }, "set-list", list)
+                let started = api.call::<Record>(if replace { "PUT" } else { "POST" }, "set-list", &list);
+                started.map_err(|error| blame(&file, error))?;
+                return Call::Cues.make(api);
             }
-            Call::SetList { what: SetCall::Pause, .. } => ("POST", "set-list/pause", String::new()),
-            Call::SetList { what: SetCall::Resume, .. } => ("POST", "set-list/resume", String::new()),
-            Call::SetList { what: SetCall::Skip, .. } => ("POST", "set-list/skip", String::new()),
-            Call::SetList { what: SetCall::Stop, .. } => ("DELETE", "set-list", String::new()),
+            Call::SetList { what: SetCall::Pause, .. } => ("POST", "set-list/pause"),
+            Call::SetList { what: SetCall::Resume, .. } => ("POST", "set-list/resume"),
+            Call::SetList { what: SetCall::Skip, .. } => ("POST", "set-list/skip"),
+            Call::SetList { what: SetCall::Stop, .. } => ("DELETE", "set-list"),
         };
-        api.call::<Record>(method, path, &body)?;
+        api.call::<Record>(method, path, "")?;
         api.call("GET", "cues", "").map(describe)
+    }
+}
+
+/// A file that the cluster finds wrong or too large is bad input, as one that cannot be read is.
+fn blame(file: &Path, error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(Refused { status: 400 | 413, words }) => {
+            misuse!("cannot run {}: {words}", file.display()).into()
+        }
+        _ => error,
     }
 }
 

@@ -5,6 +5,8 @@ use quayside_c::{Block, Body};
 
 /// A `MultiMesh` takes three rows of a transform, and then four numbers for its shader.
 pub const FLOATS_PER_INSTANCE: usize = 16;
+/// Of the height of the slimmest, tallest capsule. Its round ends grow with its width, and the rest with the square of that.
+const ROUND_SHARE: f32 = 0.28 / 1.94;
 /// The Compatibility renderer gives a shader half floats, which hold whole numbers up to this.
 const SEEDS: u32 = 2048;
 
@@ -22,13 +24,14 @@ pub fn bearing(direction: Vector3) -> Option<f32> {
     (east != 0.0 || north != 0.0).then(|| north.atan2(east))
 }
 
-/// Its origin is at the feet, it looks along -Z, and it is as wide as the body's size.
+/// Its origin is at the feet, it looks along -Z, and it is scaled to the body's size.
 pub fn transform(body: &Body) -> Transform3D {
     // A far body that has not been seen to walk has no facing. It is turned south.
     let (north, east) = if body.facing.is_nan() { (-1.0, 0.0) } else { body.facing.sin_cos() };
     let width = f32::from(body.size) / 8.0;
+    let up = Vector3::UP * width * (width + (1.0 - width) * ROUND_SHARE);
     let (right, back) = (from_venue(north, -east, 0.0), from_venue(-east, -north, 0.0));
-    Transform3D::from_cols(right * width, Vector3::UP, back * width, from_venue(body.x, body.y, body.z))
+    Transform3D::from_cols(right * width, up, back * width, from_venue(body.x, body.y, body.z))
 }
 
 pub fn bounds(block: &Block) -> Aabb {
@@ -70,10 +73,22 @@ mod tests {
         {
             let Transform3D { basis, origin } = transform(&body(1, facing));
             assert!((basis * Vector3::FORWARD).distance_to(way / 2.0) < 1e-6, "{facing}");
-            assert!((basis.determinant() - 0.25).abs() < 1e-6, "{facing}");
+            assert!((basis.determinant() - 0.25 * basis.col_b().y).abs() < 1e-6, "{facing}");
             assert_eq!(to_venue(origin), [1.0, 2.0, 3.0]);
         }
         assert_eq!([Vector3::FORWARD, Vector3::UP].map(bearing), [Some(FRAC_PI_2), None]);
+    }
+
+    #[test]
+    fn a_small_body_is_drawn_no_taller_than_its_capsule() {
+        for size in 1..=8 {
+            let (share, drawn) =
+                (f32::from(size) / 8.0, transform(&Body { size, ..body(1, 0.0) }).basis.col_b().y);
+            for (radius, height) in [(0.14, 1.94), (0.21, 1.52)] {
+                let solid = share * (2.0 * radius + share * (height - 2.0 * radius));
+                assert!((solid - 0.07..solid + 1e-5).contains(&(drawn * height)), "{size}: {drawn}");
+            }
+        }
     }
 
     #[test]

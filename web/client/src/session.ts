@@ -45,7 +45,7 @@ export type Event =
   | { kind: "number"; id: string; player: bigint }
   /** It comes again when a friend comes or goes. */
   | { kind: "following"; friends: Friend[] }
-  /** Of a performer's stream. Each is of a later tick than that body's last, and any may be missing. */
+  /** Of a performer's stream. Any may be missing. Each is of a later tick than that body's last, unless that came a second ago or more. */
   | ({ kind: "sample" } & Sample)
   | { kind: "move"; address: string }
   | { kind: "left" }

@@ -66,7 +66,7 @@ pub enum Update {
     CueMoved(Cue),
     /// The caller has left thousands of cues unread, and so many of the oldest that are over have been dropped.
     CuesMissed(u64),
-    /// Of a performer's stream. Each is of a later tick than that body's last, and any may be missing.
+    /// Of a performer's stream. Any may be missing. Each is of a later tick than that body's last, unless that came a second ago or more.
     Sample(Sample),
     /// Each friend with their body, if they are in the venue.
     Following(Vec<(PlayerId, Option<BodyId>)>),

@@ -109,6 +109,12 @@ fn names_cues_and_a_running_set_list_reach_the_audience_and_outlast_a_restart_an
         let first = next_cue(&mut fan).await;
         assert_eq!((number.0, first.number, first.by), (1, number, Some(singer)));
 
+        for bad in ["[[item]", "item = []", "[[item]]\ntitle = 'Short'\nlength_s = 0.1"] {
+            std::fs::write(up.config.path.with_file_name("bad.toml"), bad).unwrap();
+            let output = run(up, "operate", "set-list run bad.toml");
+            assert_eq!(output.status.code(), Some(2), "{output:?}");
+            assert!(String::from_utf8_lossy(&output.stderr).contains("cannot run bad.toml"), "{output:?}");
+        }
         std::fs::write(up.config.path.with_file_name("set.toml"), SET_LIST).unwrap();
         assert!(said(run(up, "operate", "set-list run set.toml")).contains("item 1 of 2"));
         let second = run(up, "operate", "set-list run set.toml");

@@ -10,4 +10,4 @@
 
 **Cost.** A numeric id takes a look-up, as any other does.
 
-**Left of J15.** A Rust `Client`, C, C# and Godot remember cues only within one run of the program, for its last 256 players. One that is restarted within seconds of a restore is told the lost seconds' cues as new.
+**Left of J15.** A Rust `Client`, C, C# and Godot remember cues only within one run of the program, for its last 256 players. One that is restarted within seconds of a restore was told the lost seconds' cues as new, which was [mended later](bug-a-restarted-program-forgets-its-cues.md).

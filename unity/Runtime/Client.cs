@@ -139,6 +139,27 @@ namespace Quayside
             fixed (Sample* into = &sample) return Native.quayside_sample(handle, body, into) == Status.Ok;
         }
 
+        /// <summary>The record of the cues that this program's players have had, for <see cref="RecallCues"/> in its next run.</summary>
+        public static byte[] SaveCues()
+        {
+            // It may grow between two calls.
+            for (uint length = 0; ;)
+            {
+                var bytes = new byte[length];
+                Status status;
+                fixed (byte* first = bytes) status = Native.quayside_save_cues(first, length, &length);
+                if (status == Status.NotYet) continue;
+                Array.Resize(ref bytes, status == Status.Ok ? (int)length : 0);
+                return bytes;
+            }
+        }
+
+        /// <summary>Call it before joining. If the world has been restored since, no player is told a moment twice.</summary>
+        public static Status RecallCues(byte[] saved)
+        {
+            fixed (byte* first = saved) return Native.quayside_recall_cues(first, (uint)(saved?.Length ?? 0));
+        }
+
         /// <summary>Answers <see cref="EventKind.Renew"/>. It may also be called unasked.</summary>
         public Status Renew(string[] gates, string ticket, string[] certificates = null)
         {

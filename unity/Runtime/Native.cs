@@ -41,5 +41,7 @@ namespace Quayside
         [DllImport(Library)] public static extern Status quayside_sample(Handle client, uint body, Sample* sample);
         [DllImport(Library)] public static extern Status quayside_renew(Handle client, Admission* admission);
         [DllImport(Library)] public static extern Status quayside_leave(Handle client);
+        [DllImport(Library)] public static extern Status quayside_save_cues(byte* bytes, uint capacity, uint* length);
+        [DllImport(Library)] public static extern Status quayside_recall_cues(byte* bytes, uint length);
     }
 }

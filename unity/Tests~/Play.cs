@@ -97,5 +97,8 @@ static class Play
         client.Leave();
         Await(EventKind.Left);
         client.Dispose();
+        var saved = Client.SaveCues();
+        if (saved.Length <= 40 || Client.RecallCues(saved) != Status.Ok || Client.RecallCues(null) != Status.BadArgument)
+            throw new Exception("the record of cues was not kept");
     }
 }

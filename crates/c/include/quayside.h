@@ -338,7 +338,7 @@ QuaysideStatus quayside_stream(struct QuaysideClient *client,
                                uint32_t length);
 
 // Copies the newest sample of a performer's stream, as of the last `quayside_frame`. Gives `QUAYSIDE_STATUS_NOT_YET` if none has
-// come from that body for a second.
+// come from that body for a second. After that, the next may be of any tick.
 QuaysideStatus quayside_sample(struct QuaysideClient *client,
                                uint32_t body,
                                struct QuaysideSample *sample);
@@ -348,6 +348,17 @@ QuaysideStatus quayside_renew(struct QuaysideClient *client, const struct Quaysi
 
 // Takes the body out of the venue, once every input has its answer. It ends in `QUAYSIDE_EVENT_KIND_LEFT`.
 QuaysideStatus quayside_leave(struct QuaysideClient *client);
+
+// Copies the record of the cues that this program's players have had, for `quayside_recall_cues` in its next run. It sets
+// `length` to the record's. If that is over `capacity`, it copies nothing and gives `QUAYSIDE_STATUS_NOT_YET`.
+QuaysideStatus quayside_save_cues(uint8_t *bytes,
+                                  uint32_t capacity,
+                                  uint32_t *length);
+
+// Takes what `quayside_save_cues` gave an earlier run. Call it before joining. If the world has been restored since, no
+// player is told a moment twice. Any other bytes give `QUAYSIDE_STATUS_BAD_ARGUMENT`.
+QuaysideStatus quayside_recall_cues(const uint8_t *bytes,
+                                    uint32_t length);
 
 // For testing how a game takes a bug in this library. It panics in this call, and on the client's thread once that has joined.
 QuaysideStatus quayside_inject_panic(struct QuaysideClient *client);

@@ -21,6 +21,7 @@ use std::ffi::{CStr, c_char};
 use std::mem::MaybeUninit;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use quayside_client::Cloakroom;
 use quayside_client::transport::Trust;
 use quayside_wire::{CueDraft, MAX_FRIENDS, MAX_SAMPLE_BYTES, PlayerId, Watch};
 use quayside_world::{BodyId, Tick};
@@ -220,7 +221,7 @@ pub unsafe extern "C" fn quayside_stream(
 }
 
 /// Copies the newest sample of a performer's stream, as of the last `quayside_frame`. Gives `QUAYSIDE_STATUS_NOT_YET` if none has
-/// come from that body for a second.
+/// come from that body for a second. After that, the next may be of any tick.
 #[unsafe(no_mangle)]
 pub extern "C" fn quayside_sample(
     client: Option<&mut Handle>,
@@ -248,6 +249,36 @@ pub extern "C" fn quayside_leave(client: Option<&mut Handle>) -> Status {
     guard(client, |client| Some(client.command(Command::Leave)))
 }
 
+/// Copies the record of the cues that this program's players have had, for `quayside_recall_cues` in its next run. It sets
+/// `length` to the record's. If that is over `capacity`, it copies nothing and gives `QUAYSIDE_STATUS_NOT_YET`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn quayside_save_cues(
+    bytes: *mut u8,
+    capacity: u32,
+    length: Option<&mut MaybeUninit<u32>>,
+) -> Status {
+    catch(|| {
+        let (length, saved) =
+            (length.filter(|_| capacity == 0 || !bytes.is_null())?, Cloakroom::of_the_program().save());
+        if *length.write(saved.len().try_into().ok()?) > capacity {
+            return Some(Status::NotYet);
+        }
+        unsafe { bytes.copy_from_nonoverlapping(saved.as_ptr(), saved.len()) };
+        Some(Status::Ok)
+    })
+}
+
+/// Takes what `quayside_save_cues` gave an earlier run. Call it before joining. If the world has been restored since, no
+/// player is told a moment twice. Any other bytes give `QUAYSIDE_STATUS_BAD_ARGUMENT`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn quayside_recall_cues(bytes: *const u8, length: u32) -> Status {
+    catch(|| {
+        let saved =
+            (!bytes.is_null()).then(|| unsafe { std::slice::from_raw_parts(bytes, length as usize) })?;
+        Cloakroom::of_the_program().recall(saved).ok().map(|()| Status::Ok)
+    })
+}
+
 /// For testing how a game takes a bug in this library. It panics in this call, and on the client's thread once that has joined.
 #[unsafe(no_mangle)]
 pub extern "C" fn quayside_inject_panic(client: Option<&mut Handle>) -> Status {
@@ -257,9 +288,13 @@ pub extern "C" fn quayside_inject_panic(client: Option<&mut Handle>) -> Status {
     })
 }
 
-/// `call` gives none for a bad argument.
 fn guard(client: Option<&mut Handle>, call: impl FnOnce(&mut Handle) -> Option<Status>) -> Status {
-    let outcome = catch_unwind(AssertUnwindSafe(|| client.and_then(call)));
+    catch(|| client.and_then(call))
+}
+
+/// `call` gives none for a bad argument.
+fn catch(call: impl FnOnce() -> Option<Status>) -> Status {
+    let outcome = catch_unwind(AssertUnwindSafe(call));
     outcome.map_or(Status::Panicked, |status| status.unwrap_or(Status::BadArgument))
 }
 

@@ -7,7 +7,7 @@ use godot::prelude::*;
 use quayside_c::*;
 
 use crate::arguments::{self, AdmissionTexts, Checked, number};
-use crate::session::{Session, text};
+use crate::session::{self, Session, text};
 use crate::space;
 
 const BAD_CERTIFICATE: &str = "An admission needs a gate, and each certificate is a SHA-256 hash in hex.";
@@ -266,6 +266,19 @@ impl QuaysideClient {
     fn get_sample(&mut self, body: u32) -> PackedByteArray {
         let sample = self.session.as_mut().and_then(|it| it.sample(body));
         sample.map(|it| it.bytes[..it.length as usize].into()).unwrap_or_default()
+    }
+
+    /// The record of the cues that this game's players have had, for `recall_cues` in its next run.
+    #[func]
+    fn save_cues() -> PackedByteArray {
+        session::save_cues()[..].into()
+    }
+
+    /// Call it before joining. If the world has been restored since, no player is told a moment twice. It returns false for
+    /// bytes that `save_cues` did not give.
+    #[func]
+    fn recall_cues(saved: PackedByteArray) -> bool {
+        session::recall_cues(saved.as_slice())
     }
 }
 

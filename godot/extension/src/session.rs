@@ -91,3 +91,20 @@ pub fn text(field: &[c_char], length: u32) -> GString {
     let bytes = Vec::from_iter(field[..length as usize].iter().map(|&it| it as u8));
     GString::from(&*String::from_utf8_lossy(&bytes))
 }
+
+pub fn save_cues() -> Vec<u8> {
+    let (mut bytes, mut length) = (Vec::new(), MaybeUninit::new(0));
+    // The record may grow between two calls.
+    loop {
+        let status = unsafe { quayside_save_cues(bytes.as_mut_ptr(), bytes.len() as u32, Some(&mut length)) };
+        bytes.resize(unsafe { length.assume_init() } as usize, 0);
+        if status != Status::NotYet {
+            return bytes;
+        }
+    }
+}
+
+pub fn recall_cues(saved: &[u8]) -> bool {
+    u32::try_from(saved.len())
+        .is_ok_and(|it| unsafe { quayside_recall_cues(saved.as_ptr(), it) } == Status::Ok)
+}

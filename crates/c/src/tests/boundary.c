@@ -60,7 +60,9 @@ static void bad_arguments_are_refused(void) {
       quayside_stream(client, (uint8_t[1]){0}, 1), quayside_sample(client, 1, NULL),
       quayside_floor_under(client, 1, 1, 0, NULL), quayside_floor_under(client, NAN, 1, 0, &(float){0}),
       quayside_zone_at(client, 1, 1, 0, 0, NULL), quayside_zone_at(client, 1, 1, NAN, 0, &(QuaysideZone){0}),
-      quayside_follow(client, (uint64_t[9]){0}, 9), quayside_cue(client, NULL, 0), quayside_renew(client, NULL)};
+      quayside_follow(client, (uint64_t[9]){0}, 9), quayside_cue(client, NULL, 0), quayside_renew(client, NULL),
+      quayside_save_cues(NULL, 9, &(uint32_t){0}), quayside_save_cues(NULL, 0, NULL), quayside_recall_cues(NULL, 4),
+      quayside_recall_cues((uint8_t[4]){0}, 4)};
   for (size_t i = 0; i < sizeof statuses / sizeof *statuses; i++) assert(statuses[i] == QUAYSIDE_STATUS_BAD_ARGUMENT);
   await(client, QUAYSIDE_EVENT_KIND_ENDED);
   assert(event.text_length > 0 && quayside_poll(client, &event) == QUAYSIDE_STATUS_ENDED);

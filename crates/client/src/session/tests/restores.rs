@@ -77,12 +77,47 @@ fn a_record_of_cues_is_handed_on_through_two_restores() {
     assert_eq!(told, [true, false, false]);
 }
 
-/// What is left of J15. A program's memory of cues ends with it, and only TypeScript's client and a `Session` can be given one.
+/// That of a program's next run, which is given what this one has saved.
+fn restarted(cloakroom: &Cloakroom) -> &'static Cloakroom {
+    let next = Box::leak(Box::<Cloakroom>::default());
+    next.recall(&cloakroom.save()).unwrap();
+    next
+}
+
 #[test]
-#[should_panic(expected = "the restarted program was told it again")]
 fn a_program_that_is_restarted_after_a_restore_is_told_no_moment_twice() {
-    let [before, after] =
-        [1, 2].map(|cluster| is_told_anew(Box::leak(Box::default()), [1, cluster, 1], 0, Reason::ShownOut));
-    assert!(before);
-    assert!(!after, "the restarted program was told it again");
+    // A moment is new only to a latecomer, another player or another world. What holds must be set up again.
+    for (next, lasts, is_new) in [
+        ([1, 2, 1], 0, false),
+        ([1, 2, 1], 900, true),
+        ([1, 1, 1], 0, true),
+        ([1, 2, 2], 0, true),
+        ([2, 2, 1], 0, true),
+    ] {
+        let first = Box::leak(Box::default());
+        for player in [7, 1, 8] {
+            assert!(is_told_anew(first, [1, 1, player], lasts, Reason::ShownOut));
+        }
+        // One run in between never joins.
+        assert_eq!(
+            is_told_anew(restarted(restarted(first)), next, lasts, Reason::ShownOut),
+            is_new,
+            "{next:?}, {lasts}"
+        );
+    }
+}
+
+#[test]
+fn saved_cues_that_are_cut_short_or_stale_change_nothing() {
+    let cloakroom: &Cloakroom = Box::leak(Box::default());
+    is_told_anew(cloakroom, [1, 1, 1], 0, Reason::ShownOut);
+    let (stale, blank) = (cloakroom.save(), Cloakroom::default());
+    let empty = blank.save();
+    assert!((0..stale.len()).all(|cut| cut == empty.len() || blank.recall(&stale[..cut]).is_err()));
+    assert_eq!(blank.save(), empty);
+
+    is_told_anew(cloakroom, [1, 2, 1], 0, Reason::ShownOut);
+    let fresh = cloakroom.save();
+    cloakroom.recall(&stale).unwrap();
+    assert!(cloakroom.save() == fresh && fresh != stale);
 }

@@ -20,7 +20,7 @@ With them: a block whose number has gone with another's removal is refused as "s
 
 - **Z6: look at the parts all the time.** That asks hundreds of monitors each second for nobody, and a console that is started later would still lack the changes.
 - **Z6: have each page read the record.** It is up to 1,000 calls, copied on the thread that seals. So the console's program reads it, once for all pages, and on a thread of its own: the board matters most just when the log is away.
-- **Z7: compare the lists' items.** The same file run again looks alike. A condition in the log, as `SkipItem` has, would need an identity for each run in the stored cue sheet. The check leaves one round trip in which a list can still be replaced unseen. That is open: `a Stop leaves alone a list that was started while the call was on its way` is expected to fail.
+- **Z7: compare the lists' items.** The same file run again looks alike. A condition in the log, as `SkipItem` has, would need an identity for each run in the stored cue sheet. The check leaves one round trip in which a list can still be replaced unseen. That was [mended later](bug-a-stop-ends-the-next-set-list.md).
 - **Z8: watch `cpu_s` fall.** It need not, after a gap.
 
 ## Tests

@@ -176,9 +176,7 @@ test("Stop leaves alone a list that was started while it asked", async () => {
   expect((await demo.ask("v1/cues")).set_list).not.toBeNull();
 });
 
-let listAfterALateStop: unknown = null;
-
-test("a Stop that is held up on its way to the cluster is answered", async () => {
+test("a Stop leaves alone a list that was started while the call was on its way", async () => {
   await demo.ask("v1/set-list", "PUT", setList(2));
   onTestFinished(() => demo.ask("v1/set-list", "DELETE").catch(() => {}));
   const page = await openConsole();
@@ -187,13 +185,8 @@ test("a Stop that is held up on its way to the cluster is answered", async () =>
   );
   await press(page, "Stop");
   const [answer] = await Promise.all([page.waitForResponse("**/v1/set-list*"), press(page, "Stop it")]);
-  expect(answer.status()).toBeLessThan(500);
-  listAfterALateStop = (await demo.ask("v1/cues")).set_list;
-});
-
-// The console looks just before it calls, but the call does not name its list to the log.
-test.fails("a Stop leaves alone a list that was started while the call was on its way", () => {
-  expect(listAfterALateStop).not.toBeNull();
+  expect(answer.status()).toBe(412);
+  expect((await demo.ask("v1/cues")).set_list.items).toHaveLength(3);
 });
 
 test("an announcement that is too long is refused in words about itself", async () => {

@@ -1,5 +1,5 @@
 import { TOPICS, WORDED_TOPICS, wordsOf } from "../../venue/src/play/topics";
-import { act, ask, type CallRecord } from "./api";
+import { act, ask } from "./api";
 import { TICKS_PER_SECOND } from "./board";
 import { byId, checkLength, clock, isConfirmed, make, onceAtATime, toast, vouch, write } from "./dom";
 
@@ -12,11 +12,9 @@ interface Programme {
     item: number;
     position_s: number;
     paused: boolean;
+    version: string;
   } | null;
 }
-
-/** How the record of calls begins for one that starts or replaces a list. */
-const RUN_A_SET_LIST = "run a set list";
 
 const typed = (id: string) => byId<HTMLInputElement>(id).value;
 const itemOf = (set: Programme["set_list"]) => set && `${set.item} ${set.items[set.item]?.title}`;
@@ -36,52 +34,45 @@ export function effectOf(topic: string, data: string): string {
   return `In two seconds fans see “${wordsOf(data)}”, until ${until}.`;
 }
 
-/** If not, it says why. Two lists may look alike, so it goes by the record of calls. */
-async function isSameListSince(tick: number): Promise<boolean> {
-  try {
-    toast("Asking the cluster…");
-    const since = (await ask<CallRecord[]>("calls")).filter((it) => it.tick > tick && !it.refused);
-    if (!since.some(({ action }) => action.startsWith(RUN_A_SET_LIST))) return true;
-    toast("Not done: another set list has been started meanwhile.");
-  } catch (error) {
-    toast(`Not done: ${(error as Error).message}`);
-  }
-  return false;
-}
+/** The log refuses a call to this path if another list runs by the time that it gets there. */
+const meaning = (set: Programme["set_list"], path: string) => (set ? `${path}?version=${set.version}` : path);
 
 /** The set list and the cues. The log runs the list, so closing the page changes nothing. */
 export class SetList {
   /** As the screen has it. */
   private shown: Programme["set_list"] = null;
-  /** A list that was started after this is another. */
-  private shownTick = 0;
 
   constructor() {
     const file = byId<HTMLInputElement>("set-file");
-    let [method, pressedTick] = ["PUT", Infinity];
+    let replaced: Programme["set_list"] = null;
     byId("set-run").onclick = () => {
       // Only a button that said so replaces a list. One may have been started since the screen was drawn.
-      [method, pressedTick] = [this.shown ? "PUT" : "POST", this.shownTick];
+      replaced = this.shown;
       file.click();
     };
     file.onchange = async () => {
       // It goes as it was saved. The cluster says if that is not text.
       const list = file.files?.[0];
       file.value = "";
-      if (list === undefined || (method === "PUT" && !(await isSameListSince(pressedTick)))) return;
-      await this.tell(method, "set-list", list, "The set list starts in two seconds.");
+      if (list === undefined) return;
+      const [method, path] = [replaced ? "PUT" : "POST", meaning(replaced, "set-list")];
+      await this.tell(method, path, list, "The set list starts in two seconds.");
     };
     onceAtATime("set-pause", async () => {
       const [path, does] = this.shown?.paused ? ["resume", "goes on"] : ["pause", "pauses"];
-      if (await isSameListSince(this.shownTick))
-        await this.tell("POST", `set-list/${path}`, {}, `The set list ${does} in two seconds.`);
+      await this.tell(
+        "POST",
+        meaning(this.shown, `set-list/${path}`),
+        {},
+        `The set list ${does} in two seconds.`,
+      );
     });
     onceAtATime("set-skip", () => this.skip());
     onceAtATime("set-stop", async () => {
       const consequence = "It cannot be resumed, only run again from its first item.";
-      const tick = this.shownTick;
-      if ((await isConfirmed("Stop the set list?", consequence, "Stop it")) && (await isSameListSince(tick)))
-        await this.tell("DELETE", "set-list", {}, "The set list stops in two seconds.");
+      const path = meaning(this.shown, "set-list");
+      if (await isConfirmed("Stop the set list?", consequence, "Stop it"))
+        await this.tell("DELETE", path, {}, "The set list stops in two seconds.");
     });
     for (const id of ["cue-topic", "cue-data"]) byId(id).oninput = () => checkLength(byId(id));
     // It is sent inside JSON, which leaves it 389 of a cue's 400 bytes, and takes two for a quotation mark.
@@ -113,9 +104,7 @@ export class SetList {
   async refresh() {
     const { tick, cues, set_list: set } = await vouch("show", ask<Programme>("cues"));
     const isNewItem = itemOf(set) !== itemOf(this.shown);
-    // A call shows here in the tick before the one that it is recorded in.
-    const mayBeNew = set?.item === 0 && set.position_s < 0;
-    [this.shown, this.shownTick] = [set, mayBeNew ? tick + 1 : tick];
+    this.shown = set;
     const notice = cues.find((it) => it.topic === "operator.notice" && it.tick <= tick);
     byId("announced").hidden = !wordsOf(notice?.data);
     write("announced-words", `Fans see: ${wordsOf(notice?.data)}`);
@@ -145,9 +134,9 @@ export class SetList {
     byId("cues").replaceChildren(...rows);
   }
 
-  /** The screen is up to a second old. Looking first shows a new list, and the log refuses if the item ends after that. */
+  /** The screen is up to a second old. The log refuses if the item ends, or the list is replaced, after this look. */
   private async skip() {
-    const [meant, tick] = [this.shown, this.shownTick];
+    const meant = this.shown;
     try {
       await this.refresh();
     } catch (error) {
@@ -157,10 +146,9 @@ export class SetList {
     // The list runs two seconds ahead of what fans hear, so whoever presses now means the item before.
     if (meant.item > 0 && this.shown!.position_s < 0)
       return toast(`Not done: “${meant.items[meant.item]?.title}” is only about to start.`);
-    if (!(await isSameListSince(tick))) return;
     await this.tell(
       "POST",
-      `set-list/skip?item=${meant.item}`,
+      `${meaning(meant, "set-list/skip")}&item=${meant.item}`,
       {},
       `“${meant.items[meant.item]?.title}” ends in two seconds.`,
     );

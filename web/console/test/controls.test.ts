@@ -339,10 +339,8 @@ test.each([
   expect(api.act).toHaveBeenCalledTimes(calls);
 });
 
-function answerWith(set_list: object | null, calls: object[] = []): void {
-  api.ask.mockImplementation(async (path: string) =>
-    path === "calls" ? calls : { tick: 0, cues: [], set_list },
-  );
+function answerWith(set_list: object | null): void {
+  api.ask.mockImplementation(async () => ({ tick: 0, cues: [], set_list }));
 }
 
 async function openSetList(position_s: number): Promise<void> {
@@ -367,16 +365,17 @@ test.each(["set-skip", "set-pause", "set-stop", "doors"])(
 );
 
 test.each(["set-skip", "set-pause", "set-stop", "set-run"])(
-  "%s leaves alone a list that has replaced the one on the screen, though they look alike",
+  "%s names the list on the screen to the log, though another that looks alike has replaced it",
   async (id) => {
     const list = { items: [{ title: "One", length_s: 60 }], item: 0, position_s: 1, paused: false };
-    answerWith(list, [{ tick: 1, action: "run a set list of 1 items", refused: null }]);
+    answerWith({ ...list, version: "7" });
     await new SetList().refresh();
+    answerWith({ ...list, version: "8" });
     const file = Object.assign(element("set-file"), { files: ["a list"], click() {} });
     await press(id);
     if (id === "set-run") await file.onchange!();
-    expect(api.act).not.toHaveBeenCalled();
-    expect(element("toast").textContent).toContain("another set list");
+    expect(api.act).toHaveBeenCalledTimes(1);
+    expect(api.act.mock.lastCall).toContainEqual(expect.stringMatching(/^set-list[^?]*\?version=7(&|$)/));
   },
 );
 
@@ -396,9 +395,9 @@ test("Skip does not drop an item that fans have yet to hear", async () => {
 test("the console replaces a set list only by a button that says so", async () => {
   const screen = new SetList();
   const running = { items: [{ title: "One", length_s: 60 }], item: 0, position_s: 1, paused: false };
-  for (const [set_list, words, method] of [
-    [null, "Run a set list…", "POST"],
-    [running, "Replace the set list…", "PUT"],
+  for (const [set_list, words, method, path] of [
+    [null, "Run a set list…", "POST", "set-list"],
+    [{ ...running, version: "7" }, "Replace the set list…", "PUT", "set-list?version=7"],
   ] as const) {
     answerWith(set_list);
     await screen.refresh();
@@ -406,6 +405,6 @@ test("the console replaces a set list only by a button that says so", async () =
     const file = Object.assign(element("set-file"), { files: ["a list"], click() {} });
     await press("set-run");
     await file.onchange!();
-    expect(api.act).toHaveBeenLastCalledWith(method, "set-list", "a list", expect.any(String));
+    expect(api.act).toHaveBeenLastCalledWith(method, path, "a list", expect.any(String));
   }
 });

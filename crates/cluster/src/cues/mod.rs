@@ -72,6 +72,11 @@ impl CueBook {
         self.runner.as_ref().is_some_and(|runner| *runner.list == *list)
     }
 
+    /// Of the set list that runs or is paused. It holds until that ends or is replaced.
+    pub fn list_version(&self, sealed: Tick) -> Option<u64> {
+        self.runner.as_ref().map(|runner| runner.version(sealed.next() + USUAL_LEAD))
+    }
+
     /// Takes a cue from the operator, or `by` a performer, or changes nothing.
     pub fn give(&mut self, sealed: Tick, by: Option<BodyId>, draft: &CueDraft) -> CueVerdict {
         draft.check_size()?;

@@ -101,8 +101,8 @@ pub struct CallAttempt {
 pub struct Conditions {
     /// Only the leader of this term may log it, and only before this time. None for a caller who never gives up.
     pub deadline: Option<LeaderTime>,
-    /// For a change to the venue: the [`venue_version`] of the one that was changed.
-    pub venue: Option<u64>,
+    /// Of what the caller means to change: the [`venue_version`], or that of the set list.
+    pub version: Option<u64>,
 }
 
 /// A reading of one leader's clock. A deadline is such a reading plus a span, so no two clocks are ever compared.
@@ -429,7 +429,8 @@ pub enum Reply {
     Calls(Vec<CallRecord>),
     Stewards(Vec<String>),
     /// With the last tick that is sealed.
-    Cues(Tick, Arc<CueSheet>),
+    /// With the version of the set list, if one runs.
+    Cues(Tick, Arc<CueSheet>, Option<u64>),
     /// Without its terrain.
     Venue(Venue),
     /// None, unless a call has set them.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use quayside_wire::{CueDraft, CueRefusal, ListPlace};
-use quayside_world::{TICKS_PER_SECOND, Tick};
+use quayside_world::{TICKS_PER_SECOND, Tick, fnv1a};
 use serde::{Deserialize, Serialize};
 
 const MOST_ITEMS: usize = 100;
@@ -87,6 +87,8 @@ pub enum BadSetList {
          the one that runs, stop it, or replace it: `set-list run --replace`, or PUT in the API"
     )]
     OneRuns,
+    #[error("another set list has been started meanwhile")]
+    OtherList,
 }
 
 /// What an operator is shown.
@@ -240,6 +242,12 @@ impl Runner {
         (self.at.item, self.at.position) =
             if is_last { (self.at.item + 1, 0) } else { (self.at.item, position + 1) };
         (drafts, is_last)
+    }
+
+    /// Tells this run from any other, of the same file too. `next` is the tick that it will next go on to.
+    pub fn version(&self, next: Tick) -> u64 {
+        let run = (self.began.unwrap_or(next), &self.list);
+        fnv1a(&postcard::to_stdvec(&run).expect("plain data always encodes")).into()
     }
 
     pub fn is_over(&self) -> bool {

@@ -246,7 +246,9 @@ impl ControlState {
             Query::Calls => Reply::Calls(self.staff.latest().take(MOST_CALLS).cloned().collect()),
             Query::AllCalls => Reply::Calls(self.staff.latest().take(CALLS_REMEMBERED).cloned().collect()),
             Query::TicketKeys => Reply::TicketKeys(self.open_cluster_state().admission.ticket_keys.clone()),
-            Query::Cues => Reply::Cues(self.sealed, self.cues.sheet().clone()),
+            Query::Cues => {
+                Reply::Cues(self.sealed, self.cues.sheet().clone(), self.cues.list_version(self.sealed))
+            }
             Query::Rules => Reply::Rules(
                 self.settled_show(),
                 self.sealed,

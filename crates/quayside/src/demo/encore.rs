@@ -42,7 +42,13 @@ mod tests {
 
     fn list_of(songs: usize) -> SetProgress {
         let items = (0..songs).map(|nth| SetItem { title: Song::nth(nth).title.into(), length_s: 60.0 });
-        SetProgress { items: items.collect(), item: 0, position_s: 0.0, paused: false }
+        SetProgress {
+            items: items.collect(),
+            item: 0,
+            position_s: 0.0,
+            paused: false,
+            version: String::new(),
+        }
     }
 
     fn calls(command: SetCommand) -> Option<Vec<Record>> {

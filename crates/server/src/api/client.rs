@@ -62,7 +62,7 @@ impl ApiClient {
         let line = format!("{method} {PREFIX}{path}");
         let headers = format!("Authorization: Bearer {}\r\nIdempotency-Key: {key}\r\n", self.bearer);
         // Any cue may be one that waits for the store.
-        let may_be_stored = method != "GET" && matches!(path, "cues" | "set-list");
+        let may_be_stored = method != "GET" && matches!(path.split('?').next(), Some("cues" | "set-list"));
         let held = if may_be_stored { relay::STORE_AWAITED_FOR } else { OLD_LEASES_END_WITHIN };
         let request = Arc::new((self.monitors.clone(), line, headers, body.to_vec()));
         let (answer, answers) = mpsc::channel();

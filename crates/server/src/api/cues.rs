@@ -172,6 +172,9 @@ pub struct SetProgress {
     /// Below 0 while the item is still to start.
     pub position_s: f64,
     pub paused: bool,
+    /// A call that names it is refused if another list runs by then.
+    #[serde(default)]
+    pub version: String,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -181,7 +184,7 @@ pub struct SetItem {
 }
 
 impl Programme {
-    pub(super) fn of(tick: Tick, sheet: &CueSheet) -> Programme {
+    pub(super) fn of(tick: Tick, sheet: &CueSheet, version: Option<u64>) -> Programme {
         let open = sheet.posted().iter().filter(|posted| posted.ends > tick).map(|posted| OpenCue {
             number: posted.cue.number.0,
             tick: posted.cue.says.tick.0,
@@ -203,6 +206,7 @@ impl Programme {
             position_s: seconds(set.position.into())
                 + if set.paused { 0.0 } else { seconds(tick.0) - seconds(set.tick.0) },
             paused: set.paused,
+            version: version.unwrap_or_default().to_string(),
         };
         Programme { tick: tick.0, cues: open.collect(), set_list: sheet.set.as_ref().map(progress) }
     }

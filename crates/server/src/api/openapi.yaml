@@ -358,7 +358,7 @@ paths:
       summary: In two seconds, go on without rules, and forget every memo and the board
       responses: *acted
   /set-list:
-    parameters: [$ref: "#/components/parameters/Key"]
+    parameters: [$ref: "#/components/parameters/Key", $ref: "#/components/parameters/List"]
     post:
       tags: [operator]
       operationId: startSetList
@@ -381,21 +381,21 @@ paths:
       summary: End the set list, and its cues that hold
       responses: *acted
   /set-list/pause:
-    parameters: [$ref: "#/components/parameters/Key"]
+    parameters: [$ref: "#/components/parameters/Key", $ref: "#/components/parameters/List"]
     post:
       tags: [operator]
       operationId: pauseSetList
       summary: Halt the set list, and end its cues that hold
       responses: *acted
   /set-list/resume:
-    parameters: [$ref: "#/components/parameters/Key"]
+    parameters: [$ref: "#/components/parameters/Key", $ref: "#/components/parameters/List"]
     post:
       tags: [operator]
       operationId: resumeSetList
       summary: Go on from where it was paused, and give those cues again
       responses: *acted
   /set-list/skip:
-    parameters: [$ref: "#/components/parameters/Key"]
+    parameters: [$ref: "#/components/parameters/Key", $ref: "#/components/parameters/List"]
     post:
       tags: [operator]
       operationId: skipSetList
@@ -436,6 +436,7 @@ components:
       description: Percent-encoded. Or put `-` here and `player=ID` in the query, which also works for the ids `.` and `..`
       schema: { $ref: "#/components/schemas/PlayerId" }
     Key: { name: Idempotency-Key, in: header, description: A random string for each action, schema: { type: string } }
+    List: { name: version, in: query, description: "That of the set list which is meant, from `GET /cues`. If another runs, the answer is 412", schema: { type: string } }
   requestBodies:
     Reason:
       description: For the record. The player is not shown it
@@ -450,7 +451,7 @@ components:
       description: |
         Nothing has changed, unless it is a 503. 400: the request is wrong. 401: the token is unknown. 403: it is not
         the operator's, or was sent without TLS. 404: no such call, player or steward. 409: a list is full, a token or
-        key is in use, or the call was held up and would undo a later one. 412: the venue has changed. 413: the body is too large. 428: a venue names no version. 503: the log did not answer in 3 s, or stewards are making too many calls.
+        key is in use, or the call was held up and would undo a later one. 412: the venue has changed, or another set list runs. 413: the body is too large. 428: a venue names no version. 503: the log did not answer in 3 s, or stewards are making too many calls.
       content: { text/plain: { schema: { type: string, description: A sentence that says what to do } } }
   schemas:
     Doors:
@@ -515,7 +516,7 @@ components:
               performer: { type: [integer, "null"], description: The body of the performer who gave it }
         set_list:
           type: [object, "null"]
-          required: [items, item, position_s, paused]
+          required: [items, item, position_s, paused, version]
           properties:
             items:
               type: array
@@ -523,6 +524,7 @@ components:
             item: { type: integer, description: Counted from 0 }
             position_s: { type: number, description: Below 0 while that item is still to start }
             paused: { type: boolean }
+            version: { type: string, description: "Tells this run from any other, of the same file too" }
     Record:
       type: object
       required: [tick, by, action, player, number, body, name, refused]

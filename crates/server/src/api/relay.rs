@@ -194,14 +194,14 @@ impl Visit<'_> {
         self.call(CallId(fastrand::u64(..)), calls::Request::Ask(query), None)
     }
 
-    /// `venue` is as in [`Conditions`].
+    /// `version` is as in [`Conditions`].
     pub fn call(
         &mut self,
         id: CallId,
         request: calls::Request,
-        venue: Option<u64>,
+        version: Option<u64>,
     ) -> Result<Result<Reply, CallError>, Silence> {
-        self.send(self.draft(id, request), venue)
+        self.send(self.draft(id, request), version)
     }
 
     /// Has the log record that it is refused, unless its key has an answer already.
@@ -225,7 +225,7 @@ impl Visit<'_> {
         }
     }
 
-    fn send(&mut self, call: Call, venue: Option<u64>) -> Result<Result<Reply, CallError>, Silence> {
+    fn send(&mut self, call: Call, version: Option<u64>) -> Result<Result<Reply, CallError>, Silence> {
         let answered = self.relay.wait_for(&call)?;
         // From then on an answer will do though it is not confirmed. The log checks the caller again with each call.
         let settles = match call.request {
@@ -238,7 +238,7 @@ impl Visit<'_> {
             && self.request.is_wanted()
             && Instant::now() < self.gives_up
         {
-            let conditions = Conditions { deadline: Some(self.deadline()), venue };
+            let conditions = Conditions { deadline: Some(self.deadline()), version };
             (self.relay.send)(CallAttempt { call: call.clone(), conditions });
             if let Ok((reply, is_confirmed)) = answered.recv_timeout(SEND_AGAIN_AFTER) {
                 let has_new_leader = reply.at.term != self.heard.1.term;

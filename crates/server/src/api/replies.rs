@@ -113,7 +113,7 @@ pub(super) fn write(reply: calls::Reply, cluster: Option<ClusterId>, numbering: 
         calls::Reply::Players(_) | calls::Reply::Calls(_) if numbering.is_none() => just_started(),
         calls::Reply::Players(found) => Reply::json(&Vec::from_iter(found.into_iter().map(player))),
         calls::Reply::Calls(calls) => Reply::json(&Vec::from_iter(calls.iter().map(record))),
-        calls::Reply::Cues(tick, sheet) => Reply::json(&Programme::of(tick, &sheet)),
+        calls::Reply::Cues(tick, sheet, version) => Reply::json(&Programme::of(tick, &sheet, version)),
         calls::Reply::Venue(venue) => Reply::json(&CurrentVenue {
             version: calls::venue_version(&venue).to_string(),
             toml: venue.to_toml(),
@@ -147,7 +147,7 @@ pub(super) fn refusal(error: CallError) -> Reply {
         | CallError::RulesHalted
         | CallError::TooManyCuesHeld
         | CallError::HeldUp => 409,
-        CallError::VenueChanged => 412,
+        CallError::VenueChanged | CallError::Set(BadSetList::OtherList) => 412,
         CallError::NoVersion => 428,
         _ => 400,
     };

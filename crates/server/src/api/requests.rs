@@ -185,10 +185,15 @@ fn steward(name: &str) -> String {
     name.replace("%40", "@")
 }
 
-/// That of the venue which a new one was made from, if the caller says so.
-pub fn venue_version(path: &str, request: &Request) -> Result<Option<u64>, Reply> {
-    let version = request.parameter("version").filter(|_| path == "venue");
-    version.map(|it| it.parse().map_err(|_| bad("`version` is what GET /venue gave"))).transpose()
+/// That of the venue which a new one was made from, or of the set list that is meant, if the caller says so.
+pub fn version(asked: &calls::Request, request: &Request) -> Result<Option<u64>, Reply> {
+    let path = match asked {
+        calls::Request::Act(Action::Venue(_)) => "venue",
+        calls::Request::Act(Action::Set(_)) => "cues",
+        _ => return Ok(None),
+    };
+    let flaw = |_| bad(format_args!("`version` is what GET /{path} gave"));
+    request.parameter("version").map(|it| it.parse().map_err(flaw)).transpose()
 }
 
 /// Only the operator's is read. The log will refuse anyone else, and needs only a `note` for its record.

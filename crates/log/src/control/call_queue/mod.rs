@@ -10,6 +10,7 @@ use quayside_cluster::protocol::calls::{
     Query, QueueFigures, Reply, Request, Search, venue_version,
 };
 use quayside_cluster::protocol::ids::SessionKey;
+use quayside_cluster::protocol::set_list::BadSetList;
 use quayside_cluster::token_bucket::TokenBucket;
 use quayside_cluster::{Address, Outbox};
 use quayside_wire::Time;
@@ -131,6 +132,7 @@ impl CallQueue {
             _ => false,
         };
         let is_rebuilding = |call: &Call| matches!(call.request, Request::Act(Action::Venue(_)));
+        let is_for_the_list = |call: &Call| matches!(call.request, Request::Act(Action::Set(_)));
         let mut calls = Vec::new();
         self.proposed = now;
         // So that within an entry, too, no call undoes a newer one.
@@ -142,8 +144,12 @@ impl CallQueue {
                 if awaits_a_body(call) {
                     continue;
                 }
-                // The conditions of a second change to the venue can be checked only once the first has been applied.
-                if calls.len() == MOST_IN_AN_ENTRY || (is_rebuilding(call) && calls.iter().any(is_rebuilding))
+                // The conditions of a second change to the venue or the set list can be checked only once the first has
+                // been applied.
+                let names_a_list = is_for_the_list(call) && waiter.conditions.version.is_some();
+                if calls.len() == MOST_IN_AN_ENTRY
+                    || (is_rebuilding(call) && calls.iter().any(is_rebuilding))
+                    || (names_a_list && calls.iter().any(is_for_the_list))
                 {
                     self.waiting.push(waiter);
                     continue;
@@ -189,13 +195,19 @@ impl CallQueue {
 
 impl Waiter {
     fn check(&self, now: LeaderTime, state: &ControlState) -> Result<(), CallError> {
-        let (venue, cluster_state) = (self.conditions.venue, state.open_cluster_state());
+        let (version, cluster_state) = (self.conditions.version, state.open_cluster_state());
         if self.call.made.is_some_and(|made| now.time.since(made) > OLDEST_CALL) {
             return Err(CallError::HeldUp);
         }
         let Request::Act(action) = &self.call.request else { return Ok(()) };
-        if venue.is_some_and(|version| version != venue_version(&cluster_state.venue)) {
-            return Err(CallError::VenueChanged);
+        if let Some(meant) = version {
+            let (present, why) = match action {
+                Action::Set(_) => (state.cues.list_version(state.sealed), BadSetList::OtherList.into()),
+                _ => (Some(venue_version(&cluster_state.venue)), CallError::VenueChanged),
+            };
+            if present.is_some_and(|it| it != meant) {
+                return Err(why);
+            }
         }
         let (Some(made), schedule) = (self.call.made, cluster_state.schedule) else { return Ok(()) };
         // A call is recorded in a tick that has begun, or in the one from which the schedule holds.
@@ -206,7 +218,7 @@ impl Waiter {
         match later.any(|record| record.refused.is_none() && action.would_undo(&record.action)) {
             true => Err(CallError::Overtaken),
             // Only a version shows that its caller knows of the changes that have been confirmed.
-            false if venue.is_none() && rebuilds && state.staff.may_have_rebuilt() => {
+            false if version.is_none() && rebuilds && state.staff.may_have_rebuilt() => {
                 Err(CallError::NoVersion)
             }
             false => Ok(()),

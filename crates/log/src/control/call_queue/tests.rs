@@ -153,7 +153,7 @@ fn a_call_that_was_held_up_undoes_nothing_while_the_venue_waits_nor_once_it_goes
 #[test]
 fn of_two_changes_to_one_venue_the_second_is_refused() {
     let mut leader = Leader::new();
-    let conditions = Conditions { venue: Some(venue_version(&Venue::plaza())), ..Conditions::default() };
+    let conditions = Conditions { version: Some(venue_version(&Venue::plaza())), ..Conditions::default() };
     let venues = [10.0, 20.0].map(|x| {
         let mut venue = Venue::plaza();
         venue.blocks.push(Block { rect: Bounds::from_metres([x, 100.0, x + 1.0, 101.0]), ..venue.blocks[0] });
@@ -187,9 +187,9 @@ fn a_venue_that_names_no_version_replaces_only_the_one_that_the_world_opened_wit
         );
         assert!(leader.act_as_of(leader.now.time, with_a_block_at(10.0))[0].is_ok(), "it changes nothing");
 
-        let venue = Some(venue_version(&leader.state.open_cluster_state().venue));
+        let version = Some(venue_version(&leader.state.open_cluster_state().venue));
         let call = Call { made: Some(leader.now.time), ..Call::by_operator(u64::MAX, with_a_block_at(20.0)) };
-        leader.take(CallAttempt { call, conditions: Conditions { venue, ..Conditions::default() } });
+        leader.take(CallAttempt { call, conditions: Conditions { version, ..Conditions::default() } });
         assert!(leader.commit()[0].is_ok());
     }
 }
@@ -198,7 +198,8 @@ fn a_venue_that_names_no_version_replaces_only_the_one_that_the_world_opened_wit
 fn a_change_that_is_in_the_log_is_not_replaced_by_a_rival_and_no_leader_says_that_it_was_refused() {
     for (ticks_to_the_log, is_new_leader) in [(1, false), (1, true), (13, false), (13, true), (900, true)] {
         let mut leader = Leader::new();
-        let conditions = Conditions { venue: Some(venue_version(&Venue::plaza())), ..Conditions::default() };
+        let conditions =
+            Conditions { version: Some(venue_version(&Venue::plaza())), ..Conditions::default() };
         let first = leader.act(with_a_block_at(10.0), conditions);
         leader.seal(ticks_to_the_log);
         if is_new_leader {
@@ -372,5 +373,59 @@ fn an_election_earns_stewards_no_new_burst() {
         leader.queue.wake(leader.now.time);
         (0..64).for_each(|_| leader.hear(Caller::Steward(TOKEN), Request::Act(BAN), Conditions::default()));
         assert!(leader.commit().len().abs_diff(allowed) <= 1);
+    }
+}
+
+fn run_a_list_of(songs: usize) -> Action {
+    let item = Item { title: "Song".into(), ticks: 9_000, cues: Vec::new() };
+    Action::Set(SetCommand::Run(SetList { items: vec![item; songs] }.into()))
+}
+
+impl Leader {
+    /// The conditions of a call that means the set list which is shown now.
+    fn look_at_the_list(&mut self) -> Conditions {
+        self.hear(Caller::Operator, Request::Ask(Query::Cues), Conditions::default());
+        let [Ok(Reply::Cues(.., version))] = self.commit()[..] else { panic!("no cues were given") };
+        assert!(version.is_some());
+        Conditions { version, ..Conditions::default() }
+    }
+}
+
+fn commands_to_a_list() -> [Action; 5] {
+    let steering = [SetCommand::Pause, SetCommand::Resume, SetCommand::SkipItem(0), SetCommand::Stop];
+    let [pause, resume, skip, stop] = steering.map(Action::Set);
+    [pause, resume, skip, stop, run_a_list_of(9)]
+}
+
+#[test]
+fn a_call_that_names_one_set_list_leaves_alone_any_that_was_started_since() {
+    // The same file a tick later, or another in the very tick.
+    for (ticks_between, songs) in [(1, 2), (0, 3)] {
+        for (command, shares_an_entry) in commands_to_a_list().iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            let mut leader = Leader::new();
+            leader.act(run_a_list_of(2), Conditions::default());
+            let meant = leader.look_at_the_list();
+            leader.seal(ticks_between);
+            leader.hear(Caller::Operator, Request::Act(run_a_list_of(songs)), Conditions::default());
+            let mut replies = if shares_an_entry { Vec::new() } else { leader.commit() };
+            replies.extend(leader.act(command.clone(), meant));
+            replies.extend(leader.commit());
+            assert!(replies[0].is_ok());
+            assert_eq!(replies[1..], [Err(BadSetList::OtherList.into())], "{command}");
+            let set = leader.state.cues.sheet().set.as_ref().unwrap();
+            assert_eq!((set.items.len(), set.item, set.paused), (songs, 0, false));
+        }
+    }
+}
+
+#[test]
+fn a_set_lists_version_holds_from_before_its_first_tick_however_it_is_steered() {
+    let mut leader = Leader::new();
+    leader.act(run_a_list_of(2), Conditions::default());
+    let meant = leader.look_at_the_list();
+    for command in commands_to_a_list() {
+        leader.seal(7);
+        assert!(leader.act(command.clone(), meant)[0].is_ok(), "{command}");
     }
 }

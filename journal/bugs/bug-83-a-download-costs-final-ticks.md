@@ -51,7 +51,7 @@ Every earlier fix shortened the time for which frames were dropped, or lengthene
 | A client asks about each new gap at once, and not a round trip after its last question | 0 | 38 | About 60 | About 100 | About 190 |
 | **And the transport tells the gate that the path is full. It then sends only final ticks, seven to a packet** | 0 | 0 | 0 | 0 | 0 |
 
-The model's run ended before its last ticks had arrived, which made 12 seem lost behind 4 s, 42 behind 5 and 73 behind 6. They are taken off the first row, and the run is now longer. So **most of the old loss behind a sudden 4 s was the test's own.**
+The model's run ended before its last ticks had arrived, which made 12 seem lost behind 4 s, 42 behind 5 and 73 behind 6. They are taken off the first row, and the run is now longer for queues of over 3.5 s. So **most of the old loss behind a sudden 4 s was the test's own.**
 Keeping each player's encoded ticks until they are confirmed was not built. It needs a new confirmation, and memory that every player can claim.
 
 **Tests.** Both expected failures pass, as does `a_queue_of_up_to_seven_seconds_costs_no_final_tick_however_quickly_it_builds_up`. Their model of a gate and a client follows the new rules, which have tests of their own:

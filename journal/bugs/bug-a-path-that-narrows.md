@@ -1,4 +1,4 @@
-# A path that narrowed in mid-session lost final ticks
+# A path that narrowed in mid-session lost final ticks (partly open)
 
 **Who found it.** An independent test of players' lines.
 
@@ -16,9 +16,9 @@ That needs nothing new of any client.
 | Cut frames to the path | Cues, the venue's parts and a hello with a long ticket would have to be cut too |
 | The client leaves when ticks that it has asked for do not come | A download looks the same, and released clients would not do it |
 
-**Tests.** `a_path_that_narrows_is_given_up_within_three_seconds` and `a_path_that_loses_packets_of_every_length_is_kept`, in the transport. The gate's rig has no transport, so `a_path_that_narrows_to_500_bytes_loses_no_final_tick` now narrows the path for those 3 s, and still allows no loss.
+**Tests.** `a_path_that_narrows_is_given_up_within_three_seconds` and `a_path_that_loses_packets_of_every_length_is_kept`, in the transport. The gate's rig has no transport, so `a_path_of_500_bytes_that_is_left_after_three_seconds_loses_no_final_tick` narrows the path for those 3 s. It allows no time for the redial.
 On real processes, through a proxy that dropped datagrams over 340, 370 and 400 bytes, a Rust client went over to a WebSocket and lost no tick. So it did before, as that crowd's frames were all alike: the loss itself has been seen only in the rig.
 
 **Cost.** One comparison for each packet that is acknowledged. By arithmetic a line that loses half of its packets is hung up on wrongly once in some hours, and one that loses three in ten once a year.
 
-**Limits.** A connection that stays with quinn has no such check. Ticks that are sent again into a narrow path use up the player's allowance at that gate: after 6 s of that, 81 were lost in the rig.
+**Still open.** A connection that stays with quinn has no such check, so `a_path_that_narrows_to_500_bytes_loses_no_final_tick` is still expected to fail. Ticks that are sent again into a narrow path use up the player's allowance at that gate: after 6 s of that, 81 were lost in the rig.

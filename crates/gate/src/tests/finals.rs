@@ -167,8 +167,15 @@ fn the_narrowest_path_that_quic_allows_loses_no_final_tick() {
 
 /// The transport ends such a connection within 3 s, and the player goes on over a WebSocket.
 #[test]
-fn a_path_that_narrows_to_500_bytes_loses_no_final_tick() {
+fn a_path_of_500_bytes_that_is_left_after_three_seconds_loses_no_final_tick() {
     assert_eq!(lost_on_a_path_of(500, 3), 0, "final ticks never came");
+}
+
+/// An open bug, for a connection that stays with quinn and so is not ended: see `journal/bugs/bug-a-path-that-narrows.md`.
+#[test]
+#[should_panic(expected = "final ticks never came")]
+fn a_path_that_narrows_to_500_bytes_loses_no_final_tick() {
+    assert_eq!(lost_on_a_path_of(500, 20), 0, "final ticks never came");
 }
 
 #[test]

@@ -253,7 +253,8 @@ fn final_ticks_skipped(queue_ms: u64, growth_ms: u64) -> Vec<u64> {
     let (mut resent, mut next_fresh) = (Vec::<(u64, u64)>::new(), 5_000 / FRAME_EVERY_MS);
     let (mut had, mut asked, mut asks_at) = (std::collections::BTreeSet::new(), Vec::new(), 0);
     let (up, mut allowance, mut nearly_forgotten) = (Path { one_way_ms: 10, ..SOUND }, 128_000, 128);
-    for ms in 0..30_000 + queue_ms {
+    // Behind a longer queue the last ticks that are owed would still be on their way.
+    for ms in 0..30_000 + if queue_ms > 3_500 { queue_ms } else { 0 } {
         let (now, tick) = (start + Duration::from_millis(ms), ms / FRAME_EVERY_MS);
         let down =
             Path { one_way_ms: 10 + queue_ms.min(ms.saturating_sub(10_000) * queue_ms / growth_ms), ..up };

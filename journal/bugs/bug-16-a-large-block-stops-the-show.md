@@ -40,6 +40,10 @@ The edges of an outline are searched by their normals (`ground/outline.rs`), and
 start in an older world with such a venue. A packed nook that an older build let in is as slow as it was until the operator takes it away
 (`a_step_is_quick_in_a_nook_that_earlier_rules_have_packed`).
 
+**Since then** closed zones that are rectangles are searched as trees too, one for each pair of heights that over 32 of them share. The zones that decide a move are put back in the venue's order, as the first of two equal walls counts.
+Ten times as many took ten times the looks, and take under twice (`a_move_looks_at_few_of_hundreds_of_zones`). Digests that were taken with the search turned off are pinned, under three versions of the rules.
+Zones with an outline, or with heights of their own, are still each looked at (`a_move_looks_at_few_of_hundreds_of_round_zones`, expected to fail). A packed nook cannot be made quick with the same bits: each of its pairs adds a force.
+
 Those whose only straight way out of a zone was a full nook used to stay in the zone, as specks who could not walk. From version 6 of the rules [they can walk out](../leaving-a-closed-zone.md).
 
 **Review.** 1,500 people were timed under a dozen venues that the API takes: 16 large blocks took 13 ms a step, and 1,000 in a row 56 ms once. But a zone that leaves only a nook has everyone eased into it, where each is near

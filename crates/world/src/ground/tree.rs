@@ -1,11 +1,11 @@
-//! Where many blocks are near one place, a move needs only the few that decide it: the deepest wall, the highest floor.
+//! Where many blocks or zones are near one place, a move needs only the few that decide it: the deepest wall, the highest floor.
 //! They are found by branch and bound, and the move is then the same to the bit as with all of them.
 
 use std::cmp::Reverse;
 
 use super::solid::{Intrusion, Solid};
 use super::{Disc, STEP, held_at, note_look};
-use crate::{Body, Bounds, Place};
+use crate::{Access, Body, Bounds, Place};
 
 /// What the solids near a place are wanted for. Each must be answered alike by all blocks and by those that decide it.
 #[derive(Clone, Copy)]
@@ -28,6 +28,15 @@ pub(super) enum Question {
 }
 
 impl Question {
+    /// As [`Disc::leaving`].
+    pub fn leaving(self) -> Option<Place> {
+        match self {
+            Question::Wall(disc) | Question::Floor(disc) | Question::Around(disc) => disc.leaving,
+            Question::FloorIfClear(disc, _) | Question::Way(disc, _) => disc.leaving,
+            Question::Level(..) | Question::Underfoot(_) | Question::Corner(_) => None,
+        }
+    }
+
     /// A solid that does not meet this has no bearing on it.
     #[inline(always)]
     pub fn area(self) -> Bounds {
@@ -56,23 +65,27 @@ pub(super) struct Group {
     inner: Bounds,
     lowest: i32,
     pub highest: i32,
+    /// Whom they all let through.
+    admits: Access,
     first: u32,
     pub last: u32,
 }
 
 impl Tree {
-    /// There must be some.
-    pub fn new(blocks: &[Solid]) -> Tree {
-        let one = |(&Solid { bounds, highest, .. }, nth): (&Solid, u32)| Group {
+    /// Of those `solids` that are `wanted`. There must be some.
+    pub fn new(solids: &[Solid], wanted: impl Fn(&Solid) -> bool) -> Tree {
+        let one = |(&Solid { bounds, highest, admits, .. }, nth): (&Solid, u32)| Group {
             outer: bounds,
             inner: bounds,
             lowest: highest,
             highest,
+            admits,
             first: nth,
             last: nth,
         };
+        let mut blocks = Vec::from_iter(solids.iter().zip(0..).filter(|(solid, _)| wanted(solid)).map(one));
         let mut tree = Tree(Vec::with_capacity(2 * blocks.len()));
-        tree.add(&mut Vec::from_iter(blocks.iter().zip(0..).map(one)));
+        tree.add(&mut blocks);
         tree
     }
 
@@ -91,26 +104,30 @@ impl Tree {
         }
     }
 
-    /// The numbers of those of `blocks` that decide a question, among those that count.
+    /// The numbers of those of `blocks` that decide a question, among those that count and are not `passed`.
     pub fn deciding(
         &self,
         question: Question,
         blocks: &[Solid],
         counts: impl Fn(usize) -> bool + Copy,
+        passed: impl Fn(&Group) -> bool + Copy,
     ) -> [Option<u32>; 4] {
         let wall = |disc: Disc, radius: i32, over: i32| {
             let depth = |it: &Group| Some(it.intrusion(disc.centre, radius)?.depth);
-            self.best(counts, |it| Some(((it.highest > over).then(|| depth(it))??, Reverse(it.first))))
+            self.best_unless(counts, passed, |it| {
+                Some(((it.highest > over).then(|| depth(it))??, Reverse(it.first)))
+            })
         };
         let floor = |disc: Disc, clearance: i32| {
             let (radius, step) = (disc.radius.max(Body::MIN_RADIUS), disc.z.saturating_add(STEP));
-            self.best(counts, |it| {
+            self.best_unless(counts, passed, |it| {
                 let met = (it.lowest <= step).then(|| it.intrusion(disc.centre, clearance))??;
                 let depth = met.depth.saturating_sub(clearance - radius);
                 (depth > 0).then(|| held_at(Intrusion { depth, top: it.highest.min(step), ..met }, radius))
             })
         };
-        let highest = |is: &dyn Fn(&Group) -> bool| self.best(counts, |it| is(it).then_some(it.highest));
+        let highest =
+            |is: &dyn Fn(&Group) -> bool| self.best_unless(counts, passed, |it| is(it).then_some(it.highest));
         let two = |one, other| [one, other, None, None];
         match question {
             Question::Wall(disc) => two(wall(disc, disc.radius, disc.z.saturating_add(STEP)), None),
@@ -131,22 +148,35 @@ impl Tree {
                 )
             }
             Question::Around(Disc { centre, z, .. }) => std::array::from_fn(|side| {
-                self.best(counts, |&Group { outer: outer @ Bounds { min, max }, highest, .. }| {
-                    let is_around = highest > z.saturating_add(STEP) && outer.contains(centre);
-                    is_around.then_some([!min.x, max.x, !min.y, max.y][side])
-                })
+                self.best_unless(
+                    counts,
+                    passed,
+                    |&Group { outer: outer @ Bounds { min, max }, highest, .. }| {
+                        let is_around = highest > z.saturating_add(STEP) && outer.contains(centre);
+                        is_around.then_some([!min.x, max.x, !min.y, max.y][side])
+                    },
+                )
             }),
             Question::Corner(area) => {
-                two(self.best(counts, |it| it.may_have_corner_in(area).then_some(())), None)
+                two(self.best_unless(counts, passed, |it| it.may_have_corner_in(area).then_some(())), None)
             }
             Question::Way(disc, [from, to]) => {
                 let (path, step) = (question.area(), disc.z.saturating_add(STEP));
                 let may_bar =
                     |it: &Group| it.highest > step && it.outer.meets(path) && !it.inner.contains(disc.centre);
                 let bars = |nth| counts(nth) && blocks[nth].meets(from, to);
-                two(self.best(bars, |it| may_bar(it).then_some(())), None)
+                two(self.best_unless(bars, passed, |it| may_bar(it).then_some(())), None)
             }
         }
+    }
+
+    fn best_unless<S: Ord + Copy>(
+        &self,
+        counts: impl Fn(usize) -> bool,
+        passed: impl Fn(&Group) -> bool,
+        score: impl Fn(&Group) -> Option<S>,
+    ) -> Option<u32> {
+        self.best(counts, |it| if passed(it) { None } else { score(it) })
     }
 
     /// The number of a block with the highest score, among those that count. No group may score under any of its blocks.
@@ -193,9 +223,15 @@ impl Group {
             },
             lowest: self.lowest.min(other.lowest),
             highest: self.highest.max(other.highest),
+            admits: Access(self.admits.0 & other.admits.0),
             first: self.first.min(other.first),
             last: self.last.max(other.last),
         }
+    }
+
+    /// For zones: whether none of them is a wall to one of this role, who may be `leaving` some.
+    pub fn lets_through(&self, role: Access, leaving: Option<Place>) -> bool {
+        self.admits.meets(role) || leaving.is_some_and(|at| self.inner.contains(at))
     }
 
     /// Of their west, east, south and north sides, and their tops.
@@ -227,7 +263,7 @@ impl Group {
 mod tests {
     use super::*;
     use crate::digest::mix;
-    use crate::{Block, Ground, PlayerRole, Rules, Venue, Zone, units};
+    use crate::{Block, Ground, Heights, PlayerRole, Rules, Venue, Zone, units};
 
     /// Few values, so that many are the same.
     fn pile(seed: u64) -> Venue {
@@ -240,17 +276,36 @@ mod tests {
         };
         let mut venue = Venue::hall(Place::from_metres(10.0, 10.0), (0..33 + 5 * seed).map(block).collect());
         venue.zones.insert("shut".into(), Zone::stage(Bounds::from_metres([2.5, 1.0, 3.0, 2.2])));
+        // Half of the piles are zones too. Some of those have a top or an underside, or let fans in.
+        let zone = |(nth, rect): (u64, Bounds)| {
+            let mut zone = Zone::stage(rect);
+            zone.admits.extend((draw(nth, 0) == 0.0).then_some(PlayerRole::Fan));
+            zone.heights = match draw(nth, 5) as u32 {
+                0..4 => Heights { top: units(0.6), ..Heights::ALL },
+                4..8 => Heights { bottom: units(2.2), top: units(3.0) },
+                _ => Heights::ALL,
+            };
+            (mix(nth).to_string(), zone)
+        };
+        let zones = (1000..1000 + (seed / 2 % 2) * (70 + 2 * seed)).map(|nth| (nth, block(nth).rect));
+        venue.zones.extend(zones.map(zone));
+        venue.blocks.truncate(if seed % 8 >= 6 { 3 } else { usize::MAX });
         venue
     }
 
     #[test]
     fn the_blocks_that_decide_a_move_give_what_all_of_them_give() {
         for seed in 0..60 {
-            let rules = [Rules::Fourth, Rules::Fifth][seed as usize % 2];
+            let rules = [Rules::Fourth, Rules::Fifth, Rules::LATEST][seed as usize % 5 % 3];
             let searched = Ground::new(&pile(seed)).under(rules);
             let mut scanned = searched.clone();
-            scanned.exposed.iter_mut().chain([&mut scanned.movables]).for_each(|it| it.blocks = 0);
-            let area = Bounds::around(pile(seed).blocks.iter().flat_map(|it| [it.rect.min, it.rect.max]));
+            scanned
+                .exposed
+                .iter_mut()
+                .chain([&mut scanned.movables])
+                .for_each(|it| (it.blocks, it.zones) = (0, None));
+            let area = searched.movables.solids.iter().filter(|it| it.bounds.min.y > units(1.0));
+            let area = area.map(|it| it.bounds).reduce(Bounds::union);
             let area = area.unwrap().grown(units(0.4));
             for nth in 0..1500 {
                 let draw = |of: u64, below: i32| (mix(mix(seed << 32 | nth) ^ of) % below as u64) as i32;

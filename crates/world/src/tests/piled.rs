@@ -5,7 +5,8 @@ use crate::digest::mix;
 use crate::ground::LOOKS;
 use crate::scenes::{Movement, Role, Scene};
 use crate::{
-    Block, Bounds, Digest, Footing, Ground, Place, Rules, Slab, StateSum, Terrain, Venue, Zone, units,
+    Block, Bounds, Digest, Footing, Ground, Heights, Place, Rules, Slab, StateSum, Terrain, Venue, Zone,
+    units,
 };
 
 const HALL: Place = Place::from_metres(99.0, 99.0);
@@ -169,15 +170,52 @@ fn assert_under_twice_the_looks(venues: [Venue; 2]) {
     assert!(many < 2 * few, "ten times as many take {} times the looks", many / few);
 }
 
-/// Bug 16, as far as it is open: each zone that is near a body is looked at.
+/// A closed zone in the place of each of its blocks.
+fn zones_for(venue: Venue, heights: Heights) -> Venue {
+    let zone = |(nth, block): (usize, &Block)| (nth.to_string(), Zone { heights, ..Zone::stage(block.rect) });
+    Venue { zones: venue.blocks.iter().enumerate().map(zone).collect(), ..stairs(0, 0.0) }
+}
+
+#[test]
+fn a_move_looks_at_few_of_hundreds_of_zones() {
+    assert_under_twice_the_looks([30, 300].map(|count| zones_for(stairs(count, 1.0), Heights::ALL)));
+    assert_under_twice_the_looks([30, 300].map(|count| zones_for(rubble(count), Heights::ALL)));
+}
+
+/// The digests are those of code that looked at every zone. Halfway, others are closed on the crowd.
+#[test]
+fn crowds_among_hundreds_of_zones_step_to_the_pinned_digests() {
+    let digests = [Rules::Fourth, Rules::Fifth, Rules::LATEST].map(|rules| {
+        let mut digest = Digest::default();
+        let [steps, heap] = [stairs(200, 1.0), rubble(200)].map(|it| zones_for(it, Heights::ALL));
+        let venues = [steps, heap.clone(), Venue { zones: heap.zones, ..stairs(100, 0.2) }];
+        for (venue, next) in venues.iter().zip(venues.iter().cycle().skip(1)) {
+            let mut scene = crowd(venue.clone(), rules);
+            for tick in 0..240 {
+                if tick == 120 {
+                    scene.rebuild(|venue| *venue = next.clone());
+                }
+                scene.step();
+                digest = digest.then(scene.tick, StateSum::of(&scene.bodies));
+            }
+        }
+        digest.to_string()
+    });
+    assert_eq!(digests, ["6132a9ed69b93959", "9d27b33781b95bfa", "e612b40a76b575fd"]);
+}
+
+#[test]
+fn a_move_looks_at_few_of_hundreds_of_zones_on_one_floor() {
+    let heights = Heights { top: units(2.0), ..Heights::ALL };
+    assert_under_twice_the_looks([30, 300].map(|count| zones_for(stairs(count, 1.0), heights)));
+}
+
+/// Bug 16, as far as it is open: each zone that is near a body is looked at, if it has an outline.
 #[test]
 #[should_panic(expected = "times the looks")]
-fn a_move_looks_at_few_of_hundreds_of_zones() {
-    let zones = |count| {
-        let zone = |(nth, block): (usize, &Block)| (nth.to_string(), Zone::stage(block.rect));
-        Venue { zones: stairs(count, 1.0).blocks.iter().enumerate().map(zone).collect(), ..stairs(0, 0.0) }
-    };
-    assert_under_twice_the_looks([zones(30), zones(300)]);
+fn a_move_looks_at_few_of_hundreds_of_round_zones() {
+    let zones = |count: u32| (0..count).map(|nth| (nth.to_string(), oval(8))).collect();
+    assert_under_twice_the_looks([30, 300].map(|count| Venue { zones: zones(count), ..stairs(0, 0.0) }));
 }
 
 /// Bug 16 too: so is each slab that is under it.

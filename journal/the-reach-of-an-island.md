@@ -36,6 +36,38 @@ The fourth row is the wholest, but chains a field of huddles into one lot of 7,7
 - **Joining groups of one lot freely,** since that hands nobody off. It gained half a point, and doubled the handoffs: the cutter had only great lumps to balance with.
 - **Leaving an eighth of a group's time for growth.** It lost up to four points, and the heaviest lot was as heavy. Lots were being added for a lot that was one island, which no other lot can help. Now they are not.
 
+### A pit that waits
+
+We had judged the full house only after its warm-up. Before that, its pit of 20,000 stands for 20 s on the edge of being one island, with several of thousands that trade members in every tick.
+Reach chained those into lumps as large as a node allows, and kept none of them whole. So islands in a throng of over twice the largest group have no reach.
+
+| Seconds 12 to 27 | Whole by heir, % | Handoffs a second | Largest lot |
+|---|---|---|---|
+| Rectangles, one worker | 33 | 25,366 | 7,006 |
+| Reach | 35 | 44,621 | 11,810 |
+| No reach there for those who stand | 37 | 24,915 | 10,110 |
+| At most 0.6 m there | 35 | 28,290 | 7,566 |
+| **None there** | 36 | 19,993 | 6,268 |
+
+The test is `a_full_pit_that_waits_shoulder_to_shoulder_is_not_chained_into_great_lots`.
+
+## Crowds that it was not tuned to
+
+At 1.5 times the prices, before and after both changes. The rule for vast throngs came later, and only the full house has one.
+
+| | Whole by heir, % | Handoffs a second | Lots |
+|---|---|---|---|
+| 12,000 in three crowds that cross, mosh and jump | 54.8; 94.8 | 6,146; 3,058 | 8.1; 4.0 |
+| 12,000 in one crowd that mills, half presses, and walks off | 72.7; 93.6 | 6,163; 7,789 | 6.0; 4.0 |
+| 3,500 who press, mosh, jump and circle | 74.4; 100 | 4,509; 254 | 3.7; 4.0 |
+| `stampede.toml` | 83.0; 99.9 | 2,031; 390 | 4.8; 4.0 |
+| `living-pit.toml` | 99.9; 100 | 606; 389 | 4.2; 4.0 |
+| `rowdy-night.toml` | 100; 99.9 | 642; 782 | 4.0; 4.0 |
+| A full house, seconds 30 to 200, at 2.5 times | 95.7; 99.4 | 16,406; 10,383 | 34; 18 |
+
+**The first two still miss the guard.** The first has a mosh whose group takes all of three workers' time: with 18 ms for each in place of 16 it has 98.3%, which we left, as it is tuning to that crowd and takes from a frame's slack.
+The second is one thick crowd that no node could step. No other setting gained either more than a point.
+
 ## What is left
 
 | Whole by heir, % | `two-tides` | Uneven |
@@ -45,7 +77,7 @@ The fourth row is the wholest, but chains a field of huddles into one lot of 7,7
 | Twice as dear | 94.0 | 92.5 |
 | 1.5 times, with one worker (an earlier row's planner) | 86 | 71 |
 
-An island of 3,000 that takes over 60 ms is cut, and so is one of 20 ms on a node with one worker. A thick crowd of over 7,500 that is on the edge of becoming one island has about 85%, where it had 70 to 78.
+An island of 3,000 that takes over 60 ms is cut, and so is one of 20 ms on a node with one worker. A thick crowd of over 7,500 that is on the edge of becoming one island has about 85%, where it had 70 to 78, and a pit of 20,000 that stands so has a third.
 
 ## Cost
 

@@ -112,6 +112,15 @@ fn a_thick_crowd_is_not_passed_to_and_fro_between_lots_of_1500() {
 }
 
 #[test]
+fn a_full_pit_that_waits_shoulder_to_shoulder_is_not_chained_into_great_lots() {
+    let (mut trial, cues) = opened_with(Sizing::default(), "waiting");
+    let figures = trial.run(4, cues);
+    assert!(figures.wholeness.by_heir.counted / figures.ticks > 1_000, "few islands have formed");
+    assert!(figures.per_second(figures.handoffs as u64) < 6_000.0, "{} are handed over", figures.handoffs);
+    assert!(quantile(figures.imbalances, 1.0) < 1.7);
+}
+
+#[test]
 fn lots_that_have_lost_their_nodes_are_emptied_and_filled_again() {
     let (mut trial, mut cues) = opened("pier");
     for nodes in [3, 1, 16] {

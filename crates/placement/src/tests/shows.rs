@@ -68,6 +68,7 @@ pub fn all() -> Vec<Show> {
         show("mosh", 8, &[(2500, FLOOR, |_, _, _| mosh(FLOOR))]),
         show("throng", 16, &[(9000, PIT, |_, _, _| wander(PIT))]),
         show("standing", 16, &[(8500, [78.0, 10.0, 122.0, 46.0], |n, at, _| sway(n, at))]),
+        show("waiting", 400, &[(18_400, PIT, |n, at, _| sway(n, at))]),
         show("idle", 16, &[(6500, [78.0, 10.0, 122.0, 46.0], |n, at, _| sway(n, at))]),
         show("knots", 12, &[(4000, [60.0, 80.0, 120.0, 120.0], |_, at, s| huddle(at, s, 9.0, 10))]),
         show("crossing", 16, &[(3000, WEST, |n, _, _| go(n, EAST)), (3000, EAST, |n, _, _| go(n, WEST))]),

@@ -40,7 +40,7 @@ The miss of the fourth came between 17 and 24 s, around a paused log leader, and
 **Cost.** One node steps up to 4,500 bodies, about what a usual lot of a full house comes to with its halo. Its provisional pass is longer, which was not timed. With `bodies_per_node = 1500` that is three usual lots.
 Knots that gather and scatter are handed off more: 2,118 a second in `knots`, where it was 191, and 884 in `heap`, where it was 274. `house` has 2,725, where it had 1,948. `chaos.toml` has fewer cuts than it had.
 
-**What is left.** A thick crowd of over 4,500 must be cut somewhere. Faster plans do not save it:
+**What is left.** A thick crowd of over 4,500 ([since then](bug-y9-dear-islands-were-cut.md) 7,500) must be cut somewhere. Faster plans do not save it:
 
 | Plans | idle | throng |
 |---|---|---|

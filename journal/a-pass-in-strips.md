@@ -19,7 +19,8 @@ But nearly all of that time is the provisional pass, which is ten steps. The fin
 | Threads that exchange halos in each tick of the pass | Exact, but ten barriers a frame, and hosts take most from threads that wake often. Rejected by reasoning |
 | **Threads that each predict a strip, with a rim of its own** | Chosen. It is the guess that neighbouring lots make already |
 
-In a riot of 3,000, 99% of bodies end a pass in three strips within 3 cm of where one pass puts them.
+In a riot of 3,000, 99% of bodies end a pass in three strips within 3 cm of where one pass puts them. That is all that judges strips: the simulator's oracle of rollback knows only whole passes,
+and one of its shows has more than one worker, with no faults. Final state does not depend on them.
 
 A pass is cut only when its last one took over 12 ms of processor time, so a light lot wakes one worker as before. That follows a crowd within a frame, where a new lot takes half a second.
 

@@ -133,12 +133,18 @@ mod tests {
     use quayside_world::scenes::{quantile, riot};
     use quayside_world::{BodyId, Ground, Tick, metres};
 
+    use super::super::feed::Batches;
     use super::super::provisional::RollbackBase;
     use super::super::{Pass, Rollback};
     use super::*;
 
     /// Of ten ticks, in the second of which 30 join all over the lot.
-    fn predicted(own: &[Body], ground: &Arc<Ground>, workers: usize) -> Vec<Body> {
+    fn predicted(
+        [own, rim]: [&[Body]; 2],
+        inputs: &Batches,
+        ground: &Arc<Ground>,
+        workers: usize,
+    ) -> Vec<Body> {
         let join = |(id, body): (u32, &Body)| Join {
             body: BodyId(id),
             place: body.place(),
@@ -152,10 +158,10 @@ mod tests {
             lot: LotId(0),
             strip: Strip::WHOLE,
             owned_since: Time(0),
-            base: RollbackBase { tick: Tick(1), own, rim: Default::default(), ground, ruling: None },
+            base: RollbackBase { tick: Tick(1), own, rim: rim.to_vec().into(), ground, ruling: None },
             frame: Tick(11),
             tick_events: vec![Arc::new(TickEvents { tick: Tick(3), joins, ..TickEvents::default() })],
-            inputs: Default::default(),
+            inputs: inputs.clone(),
         };
         let mut crew = Crew::of(workers);
         let strips = Vec::from_iter(crew.begin(LOT_TIME * 9));
@@ -172,16 +178,27 @@ mod tests {
         let mut scene = riot(3000, 1);
         scene.run(8.0);
         let ground = Arc::new(Ground::new(&scene.venue));
-        for own in [&scene.bodies[..], &scene.bodies[..1], &[]] {
-            let whole = predicted(own, &ground, 1);
+        let south = Bounds::around(scene.bodies.iter().map(Body::place)).expect("there are some").min.y;
+        let (rim, own): (Vec<Body>, Vec<Body>) =
+            scene.bodies.iter().partition(|it| it.place().y < south + 2 * RIM);
+        let next = |tick| {
+            scene.step();
+            (Tick(tick), vec![scene.inputs().to_vec().into()])
+        };
+        let inputs = Batches::from_iter((2..=11).map(next));
+        assert!(!rim.is_empty() && inputs.values().all(|batches| !batches[0].is_empty()));
+        for own in [&own[..], &own[..1], &[]] {
+            let whole = predicted([own, &rim], &inputs, &ground, 1);
             for workers in [2, 3] {
-                let shared = predicted(own, &ground, workers);
+                let shared = predicted([own, &rim], &inputs, &ground, workers);
                 assert!(shared.iter().map(|it| it.id).eq(whole.iter().map(|it| it.id)));
                 let apart = |(a, b): (&Body, &Body)| {
                     metres(a.place().x - b.place().x).hypot(metres(a.place().y - b.place().y))
                 };
-                let p99 = quantile(whole.iter().zip(&shared).map(apart).chain([0.0]), 0.99);
-                assert!(p99 < 0.03, "{p99} m with {workers} workers");
+                let [p99, worst] =
+                    [0.99, 1.0].map(|q| quantile(whole.iter().zip(&shared).map(apart).chain([0.0]), q));
+                assert!(p99 < 0.03 && worst < 0.3, "{p99} m, and {worst} at worst, with {workers} workers");
+                assert!(shared.iter().map(Body::last_input).eq(whole.iter().map(Body::last_input)));
             }
         }
     }

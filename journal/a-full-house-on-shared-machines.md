@@ -494,3 +494,24 @@ So we stopped the whole show as it began, took that out, and played 83ef539d fou
 No fault has been played at a full house since the twins. How long are ticks late after each one, and what do they wait for? Does a zone's return still refuse inputs?
 Does a real power cut of every log machine, with five replicas, lose an acknowledged input? One computer holds neither the crowd nor the tunnels, and its kills keep unsynced writes.
 `peak-losses`, `peak-zone`, `bad-night` and the power cut are played once each, on a set like the last, taken as it comes.
+
+**Nothing was lost, and P7 was broken in three ways.** cf3f1151 played on a good set: the median machine lost 3 to 5% of its time.
+
+| | Late ticks | Until ticks were on time again |
+|---|---|---|
+| [`peak-losses`](../benchmarks/runs/shared-machines/z1-peak-losses-cf3f1151.json) | 140 of 1,800, 3 excused | A log machine: **10.0 s.** A sim machine, or a gate's: at once |
+| [`peak-zone`](../benchmarks/runs/shared-machines/z2-peak-zone-cf3f1151.json) | 47 of 1,800, 31 excused | The cut: **2.3 s.** The return: at once |
+| [`bad-night`](../benchmarks/runs/shared-machines/z3-bad-night-cf3f1151.json), void after everything was killed | 234 of 4,905, 143 excused | A gate's machine, or a sim machine: at once. A log machine: **6.5 s.** A wiped replica: **4.1 s.** A paused gate: 1.99 s. Everything: 9.6 s |
+| [A real power cut](../benchmarks/runs/shared-machines/z4-peak-real-power-cut-cf3f1151.json) of all 15 log machines for 3.4 s, with five replicas | 100 of 1,767, 12 excused | 10.4 s from their return, of which 5.4 went to one replica reading its log |
+
+- **With one replica of three dead, every stall of another is a late tick.** After the first kill the one follower was on the worst log machine, and [stale pulls](bugs/bug-stale-pulls-keep-a-replica-behind.md) then kept it behind.
+- **A silent or cut-off gate cost a few players 2 s,** as [their partner had stopped covering](bugs/bug-a-partner-that-never-covers-again.md). Every tick was final in time meanwhile.
+- **The zone's return refused nothing this time.** But a leader sent a returned replica 25 MB in one second, and the wiped replica's return made ticks late.
+- **The power cut lost nothing:** all 41.8 million acknowledged inputs are in the history once, none went unanswered, and the replay matches. The cut was made from outside, and written into the run's manifest by hand.
+  Afterwards 13 million old inputs were still being refused 14 s later, and 1 to 11% of timely ones with them.
+- The ceiling of 300 kbit was passed only just after an outage, by up to a tenth.
+
+## The twenty-seventh question
+
+Stale pulls, catching up, partners that stop covering, the order of a shard's inputs and the sharing of islands have all been changed since, each tested in virtual time or with a small crowd.
+Is each fault now over within 2 s at a full house, and has a healthy peak paid for it? The first three scenarios are played again on a set like the last, and the peak twice, in turn with cf3f1151.

@@ -8,7 +8,7 @@ use quayside_cluster::protocol::control::ClusterState;
 use quayside_cluster::protocol::event::{RoundTiming, Verdicts};
 use quayside_cluster::protocol::message::{Endings, NotLeader, SessionReply, UntoldHellos};
 use quayside_cluster::timeouts::LAPSE_AFTER;
-use quayside_cluster::timeouts::{ROLL_EVERY_SWEEPS, SWEEP_EVERY};
+use quayside_cluster::timeouts::SWEEP_EVERY;
 use quayside_cluster::{Address, Event, Layout, Message};
 use quayside_wire::{Envelope, NO_BODY, Pong, Reason, TicketChecker, Time, Up, envelopes};
 use quayside_world::BodyId;
@@ -21,6 +21,7 @@ use super::egress::{Egress, FeederRounds};
 use super::ingress::Ingress;
 use super::lookups::{self, Lookups};
 use super::outgoing::{Carrier, ConnectionId, Outlet, Transmit};
+use super::roll_call::RollCall;
 use super::sessions::{Hello, Sessions};
 use super::{Out, Status, Update};
 
@@ -43,7 +44,7 @@ pub struct Frontend {
     cues: CueRelay,
     batch: Batch,
     next_sweep: Time,
-    sweeps: u64,
+    roll_call: RollCall,
     /// As of the last sweep.
     silent: u32,
 }
@@ -62,7 +63,7 @@ impl Frontend {
             cues: CueRelay::default(),
             batch: Batch::default(),
             next_sweep: Time::default(),
-            sweeps: 0,
+            roll_call: RollCall::new(id, nth),
             silent: 0,
         }
     }
@@ -389,6 +390,9 @@ impl Frontend {
         if now >= self.next_sweep {
             self.sweep(now, out);
         }
+        if self.roll_call.is_due(now) {
+            self.sessions.pending.call_the_roll(&self.connections, out);
+        }
         let Frontend { layout, context, connections, sessions, ingress, egress, lookups, cues, .. } = self;
         sessions.wake_drain(now, connections);
         sessions.spectators.wake(out);
@@ -436,7 +440,7 @@ impl Frontend {
     }
 
     fn sweep(&mut self, now: Time, out: &mut Out) {
-        (self.next_sweep, self.sweeps) = (now + SWEEP_EVERY, self.sweeps + 1);
+        self.next_sweep = now + SWEEP_EVERY;
         self.connections.sweep(self.context.now);
         self.sessions.sweep(&self.context, &mut self.connections);
         self.egress.sweep(now, &mut self.connections.players);
@@ -448,9 +452,6 @@ impl Frontend {
         out.note(Event::Served { players: self.connections.players.served() as u32, verdicts });
         if let Some((count, why)) = self.connections.refused_tickets.take() {
             out.note(Event::RefusedTickets { count, why });
-        }
-        if self.sweeps.is_multiple_of(ROLL_EVERY_SWEEPS) {
-            self.sessions.pending.call_the_roll(&self.connections, out);
         }
     }
 
@@ -470,8 +471,11 @@ impl Frontend {
     }
 
     pub fn next_wake(&self) -> Time {
-        let always =
-            self.next_sweep.min(self.sessions.next_drain_wake()).min(self.sessions.untold.next_wake());
+        let always = self
+            .next_sweep
+            .min(self.roll_call.next)
+            .min(self.sessions.next_drain_wake())
+            .min(self.sessions.untold.next_wake());
         let Some(config) = &self.context.config else { return always };
         let rounds = self.egress.next_wake(config.terms.schedule);
         let others = [self.sessions.pending.next_wake(), self.ingress.next_wake(), self.lookups.next_wake()];

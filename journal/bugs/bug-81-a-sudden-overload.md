@@ -75,3 +75,7 @@ The last is the commit "Try forgiving a busy leader's pauses in its round trip".
 
 **Cost.** Those short shows accept 4 to 6% fewer inputs. Why was not traced. A leader that is not given a full share in a turn does as before.
 `an_overload_of_eight_times_what_it_can_do_makes_no_tick_late` is now an ordinary test, and `an_overload_of_twenty_times_what_a_shard_can_do_makes_no_tick_late` is the expected failure.
+
+## Twenty times
+
+A slow replica now [keeps reading, deciding and answering out of a seal's way](../a-seal-goes-first.md). At twenty times the load every show had a tick of over 480 ms. Now about one in ten has a late tick, of up to 410, so the expected failure plays up to 256 shows to find one.

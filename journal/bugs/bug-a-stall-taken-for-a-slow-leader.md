@@ -45,3 +45,5 @@ Longer stalls also make the leader hand over, as on the fleet. Twelve shows, of 
 
 **What is left.** Such a leader still refuses about one input in a hundred, and some answers take over a second: an input that the intake has dropped is sent again only after 400 ms, when it is too late.
 Two stalls in two shares running still hold a leader back until its next share. By the rate at which the fleet's successor answered, a real share takes about 7 ms, so a machine that is steadily half as quick is still taken for a slow one. It has not run on a fleet.
+
+**Later.** The leader [serves inputs by their deadlines, and drops none inside its window](../a-seal-goes-first.md). With stalls of up to 25 ms it refuses 3 inputs in 15,700, where it refused 100, and the slowest answer takes 0.6 s. With stalls of up to 40 ms nothing is gained.

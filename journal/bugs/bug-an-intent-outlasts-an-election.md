@@ -73,6 +73,8 @@ Still open:
 
 - A queue beyond a bot's socket is in no record, nor is a gap of under 1.4 s that lost keepalives made. An early end that needs one is listed under P6.
 - Elections under 200 ms apart can still put a lapse off. If slow syncs alone bring them, that too is P6.
+  `a_silent_players_intent_ends_within_two_seconds_though_their_partner_is_dead_and_leaders_come_and_go` is expected to fail. Followers now [pass on the reports that a leader lacks](../a-way-round-a-cut-link.md) within about 80 ms,
+  so a new leader could listen for less than 200. That was not tried: on a slow link between replicas it would end a heard player's intent instead. An exact rule would have it listen until each follower that it hears has named its gates.
 - Tests of `quayside up` knock again for 60 s at a gate that does not answer, with no evidence that it is starved. They keep no record of waits, and a starved gate need not declare overload.
 
 ## A test that raced with its own client

@@ -111,6 +111,42 @@ fn a_silent_players_intent_ends_within_two_seconds_if_their_partner_is_dead_and_
     }
 }
 
+/// The player's partner has died, and from about when their intent is due to end each leader stalls soon after it is elected.
+/// Returns the most ticks that they walk on for.
+fn ticks_walked_among_quick_elections() -> u64 {
+    let walk = |after| {
+        let (mut rig, body) = running_player();
+        rig.hear_for(seconds(1), ms(200), 1, body);
+        let last = rig.hear_for(seconds(1), ms(200), 0, body);
+        rig.repeat_until(last + ms(after), body, last);
+        let elections = rig.elections.len();
+        for _ in 0..4 {
+            let leader = rig.leader(SHARD).expect("it has a leader");
+            rig.node(leader).paused = true;
+            rig.run_until("another was elected", |rig| rig.leader(SHARD).is_some_and(|it| it != leader));
+            rig.heal(leader);
+            rig.repeat_until(rig.now + ms(170), body, last);
+        }
+        assert!(rig.elections.len() >= elections + 4);
+        rig.repeat_until(last + seconds(5), body, last);
+        rig.lapses()[0].since(rig.witness.cluster_state().schedule.tick_at(last))
+    };
+    (1500..2000).step_by(100).map(walk).max().expect("some were played")
+}
+
+#[test]
+#[should_panic(expected = "it walked on")]
+fn a_silent_players_intent_ends_within_two_seconds_though_their_partner_is_dead_and_leaders_come_and_go() {
+    let walked = ticks_walked_among_quick_elections();
+    assert!(walked <= 60, "it walked on for {walked} ticks");
+}
+
+#[test]
+fn four_quick_elections_put_the_end_of_a_silent_players_intent_off_by_under_a_second() {
+    let walked = ticks_walked_among_quick_elections();
+    assert!(walked < 90, "it walked on for {walked} ticks");
+}
+
 /// Gate 0 hears the player for 12 s, and its clock is `behind`. Each of its reports waits as long as `queue` says, given how
 /// long it has been reporting, and gate 1's as `other_queue` does. Returns how many ms after the last packet each lapse came.
 fn lapses_behind_a_queue(

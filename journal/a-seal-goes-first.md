@@ -58,6 +58,20 @@ And until a second is slow, deciding waits only for a tick that would surely be 
 
 **Wrong guess.** We took `shaky_leader` to end in a hand-over, as its test's name says. With stalls of up to 15 ms the lead never moves: the test's count of elections includes the director's.
 
+## What the copies cost
+
+One shard's machine alone, with 10,000 bodies and 1.5 million inputs, from decoding to encoding the answers. It has no Raft, sockets or TLS. This is the thread's processor time for one input, in the dev profile on a very crowded computer, so trust only the ratios. The harness was not kept.
+
+| | Each run, ns |
+|---|---|
+| A leader that is sent each input once | 1,048; 916; 723 |
+| Twice, as now | 1,655; 1,191; 1,348 |
+| A follower that is sent no batches | 187; 180; 192 |
+| One that stands by with both copies | 306; 321 |
+
+So **the second copy costs a leader about half as much again** (30 to 86%), and the standby copies cost it nothing. They cost a follower 0.13 µs an input, or 0.04 of a core at a shard's peak, besides their packets.
+Neither was made cheaper. A profile of the scale model was flat. The one large saving that we saw is to leave a partner's copies unanswered until it covers for a gate, which changes what a partner knows, and was not built.
+
 ## What is left
 
 - About one show in ten at twenty times has a tick of up to 410 ms, at a change of leader. The simulator charges a share for every turn that asks to be woken at once, whether or not it decided any, and those charges are in all three traces.

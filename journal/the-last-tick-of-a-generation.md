@@ -40,6 +40,11 @@ The opening's digest covers theirs, so the command's machine has vouched for the
 Inputs are refused for about 0.4 s longer, while final ticks still flow. The stop that `change` prints includes that. A switch that goes back now costs at least 1 s of inputs.
 The command and the archives each step 12 ticks in the stop, where it was about 20. An archive holds 13 states for a minute: 29 MB at 40,000 bodies. A show in which no switch is made does no more work.
 
+## A wrong guess
+
+We set the cue sheet back by the three ticks, and took the set list's playhead for too small a matter. An independent test found that each switch then put the list 100 ms ahead of its own song, and that this added up (BS2).
+The playhead now steps back too. The test is `a_set_list_keeps_time_though_the_last_sealed_ticks_are_left_out_of_its_generation`.
+
 ## What is left
 
 - A supervisor of an earlier release cannot be told a last tick, so the switch away from one is as before.

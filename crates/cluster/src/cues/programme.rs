@@ -61,6 +61,9 @@ impl Programme {
 
     /// For a generation that ends with this tick, though a few more were sealed, in which nothing happened.
     pub fn end_with(&mut self, tick: Tick) {
+        if let Some(runner) = &mut self.runner {
+            (0..self.sealed.since(tick)).for_each(|_| runner.step_back());
+        }
         self.sealed = tick;
     }
 

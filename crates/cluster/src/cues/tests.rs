@@ -560,3 +560,24 @@ fn a_second_set_list_is_refused_while_one_runs_or_is_paused_and_changes_nothing(
     let restored = CueBook::opening(Tick(9000), log.followed);
     assert!(restored.runs(&two_songs()), "history lacks the list");
 }
+
+#[test]
+fn a_set_list_keeps_time_though_the_last_sealed_ticks_are_left_out_of_its_generation() {
+    let (mut log, mut compared, mut programmes) = (Log::default(), 0, Vec::new());
+    // The second item begins with no cue, so those ticks may span its start.
+    let mut list = two_songs();
+    list.items[1].cues.remove(0);
+    log.command_then_run(SetCommand::Run(list.into()), 1);
+    for _ in 0..550 {
+        log.run(1);
+        programmes.push((log.book.programme(log.sealed), log.history.len() + log.book.unrecorded().len()));
+    }
+    for (ticks, last) in programmes.windows(4).zip((2..).map(Tick)).filter(|(it, _)| it[0].1 == it[3].1) {
+        let mut longer = ticks[3].0.clone();
+        longer.end_with(last);
+        let [ours, exact] = [longer, ticks[0].0.clone()].map(|it| CueBook::opening(Tick(900), it));
+        assert_eq!((&ours.runner, ours.unrecorded()), (&exact.runner, exact.unrecorded()), "after {last}");
+        compared += 1;
+    }
+    assert!(compared > 500);
+}

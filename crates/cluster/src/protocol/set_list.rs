@@ -250,6 +250,17 @@ impl Runner {
         fnv1a(&postcard::to_stdvec(&run).expect("plain data always encodes")).into()
     }
 
+    /// Undoes an [`advance`](Runner::advance) that gave no cue.
+    pub fn step_back(&mut self) {
+        let at = &mut self.at;
+        match (at.position.checked_sub(1), at.item.checked_sub(1)) {
+            _ if at.paused => {}
+            (Some(position), _) => at.position = position,
+            (None, Some(item)) => (at.item, at.position) = (item, self.list.items[item].ticks - 1),
+            (None, None) => {}
+        }
+    }
+
     pub fn is_over(&self) -> bool {
         self.at.item == self.list.items.len()
     }

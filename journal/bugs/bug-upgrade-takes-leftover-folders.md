@@ -30,6 +30,7 @@ No lane gets a first state without two archives, so nobody joins and no input is
 Its control group confirmed an operator's call, which was lost with it. By reading, an empty venue was worse: it has no first state to wait for, so it sealed ticks and let players in with no archive at all.
 
 **Fix.** A generation that has yet to seal a tick takes no call, and seals nothing, until two archives serve it. Any two of three copies include one with all that the log has dropped.
+At first it still confirmed performers' cues, as an independent test found (BS1). It holds those back too.
 `upgrade --take-over` also refuses while any replica of the cluster answers, which catches folders that were gathered from a running cluster.
 
 **Tests.** `a_new_generation_takes_no_call_and_seals_no_tick_until_the_archives_have_accepted_it`, and two more steps in the test above.

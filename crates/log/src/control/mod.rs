@@ -513,7 +513,9 @@ impl Machine for Control {
     }
 
     fn handle(&mut self, now: Time, from: Address, message: Message, log: &Consensus, out: &mut Outbox<Job>) {
-        let is_premature = matches!(message, Message::CallAttempt(_)) && self.awaits_its_opening();
+        // These are confirmed with no seal.
+        let is_premature = matches!(message, Message::CallAttempt(_) | Message::Proposal(Proposal::Cue(_)))
+            && self.awaits_its_opening();
         if is_premature || !self.has_room_for(now, &message, log) {
             return;
         }

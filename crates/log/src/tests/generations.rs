@@ -2,15 +2,18 @@
 
 use quayside_cluster::Address;
 use quayside_cluster::cues::{CueBook, Programme};
+use quayside_cluster::protocol::address::GateId;
 use quayside_cluster::protocol::calls::{Action, Call, TokenHash};
+use quayside_cluster::protocol::control::Proposal;
+use quayside_cluster::protocol::cue_sheet::PerformersCue;
 use quayside_cluster::protocol::finality::HORIZON;
 use quayside_cluster::protocol::ids::SessionKey;
 use quayside_cluster::protocol::lineage::{Lineage, StartId};
 use quayside_cluster::protocol::message::{LastTick, SessionEnd};
 use quayside_cluster::timeouts::SESSIONS_KEPT_TICKS;
 use quayside_consensus::Disk;
-use quayside_wire::{Answer, Area, Cue, CueDraft, SessionId, TicketKey};
-use quayside_world::{Body, BodyId, Digest, InputNumber, Place, TICKS_PER_SECOND, Tick};
+use quayside_wire::{Answer, Area, Cue, CueDraft, Profile, SessionId, TicketKey};
+use quayside_world::{Body, BodyId, Digest, InputNumber, Place, PlayerRole, TICKS_PER_SECOND, Tick};
 
 use super::*;
 use crate::control::{ControlEntry, ControlState};
@@ -240,10 +243,14 @@ fn the_ticks_that_a_switch_leaves_out_do_not_age_a_sessions_ending() {
 }
 
 /// The next generation's replicas start for the first time, but for those of one machine if it `is_lost`.
-fn start_the_next(players: u64, is_lost: bool, is_known_first: bool) -> Rig {
+fn start_the_next((players, performers): (u64, usize), is_lost: bool, is_known_first: bool) -> Rig {
     let mut old = Rig::new(1, 1, 3, u32::MAX).with_players(players);
     old.run_until("a world has opened", |rig| rig.last_seal(SHARD) > Tick::OPENING);
-    let Remains { residents, legacy, lineage, .. } = stop(&old);
+    let Remains { mut residents, legacy, lineage, .. } = stop(&old);
+    let performer = Profile { role: PlayerRole::Performer, ..Profile::default() };
+    residents
+        .profiles
+        .extend(residents.players.keys().take(performers).map(|&body| (body, performer.clone())));
     let bodies = Vec::from_iter(residents.players.keys().map(|&body| Body::arrive(body, Place::default())));
     let lots = Vec::from_iter((!bodies.is_empty()).then_some(bodies));
     let full_checkpoint = Genesis::full_checkpoint(OPENING, Digest(1), Venue::plaza(), lots);
@@ -265,7 +272,7 @@ fn start_the_next(players: u64, is_lost: bool, is_known_first: bool) -> Rig {
 }
 
 fn switch(is_lost: bool, is_known_first: bool) {
-    let mut rig = start_the_next(1, is_lost, is_known_first);
+    let mut rig = start_the_next((1, 0), is_lost, is_known_first);
     rig.run_for(seconds(15));
     assert!(rig.last_seal(SHARD) > OPENING + 15, "{:?}", rig.complaints);
 }
@@ -273,7 +280,7 @@ fn switch(is_lost: bool, is_known_first: bool) {
 #[test]
 fn a_new_generation_takes_no_call_and_seals_no_tick_until_the_archives_have_accepted_it() {
     for players in [0, 1] {
-        let mut rig = start_the_next(players, false, false);
+        let mut rig = start_the_next((players, 0), false, false);
         let answer = rig.archived_receipts.take();
         let ban = Action::Ban { player: PlayerId(9), reason: String::new(), message: String::new() };
         let is_banned_after_a_while = |rig: &mut Rig| {
@@ -288,6 +295,24 @@ fn a_new_generation_takes_no_call_and_seals_no_tick_until_the_archives_have_acce
         rig.archived_receipts = answer;
         assert!(is_banned_after_a_while(&mut rig) && rig.last_seal(SHARD) > OPENING + 15);
     }
+}
+
+#[test]
+fn a_new_generation_takes_no_performers_cue_until_the_archives_have_accepted_it() {
+    let mut rig = start_the_next((1, 1), false, false);
+    let answer = rig.archived_receipts.take();
+    rig.run_for(seconds(15));
+    let session = stop(&rig).legacy.control.unwrap().members.values().next().unwrap().session;
+    let cues_after_a_while = |rig: &mut Rig| {
+        for _ in 0..150 {
+            let draft = CueDraft { topic: "lights".into(), lasts: u32::MAX, ..CueDraft::default() };
+            rig.decree(Address::Gate(GateId(0)), Proposal::Cue(PerformersCue::new(session, 1, draft)));
+        }
+        stop(rig).residents.programme.posted().len()
+    };
+    assert_eq!(cues_after_a_while(&mut rig), 0);
+    rig.archived_receipts = answer;
+    assert_eq!(cues_after_a_while(&mut rig), 1);
 }
 
 /// A venue whose control replicas have been told of a last tick, once that tick is sealed. Players stop when the log closes.

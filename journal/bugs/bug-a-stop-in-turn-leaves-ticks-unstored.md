@@ -54,3 +54,10 @@ The first three were found by reading, and the rest by an independent test.
 This stays open. With a copy on each machine no fix exists but one: every disk that holds the store is off, so the show must either confirm what is not stored, or stop.
 With a shared store, a machine of the log could in principle write to it. But it has neither the store's credentials nor a key that may read the other groups' logs, and [should not](../what-a-stolen-key-can-still-do.md).
 To stop the show whenever most archives have left cleanly would mend both. We did not, as nothing is lost: the replicated log has it all, the last supervisor says so, and the next start or an `upgrade` stores it. It would also turn the repair of two archive machines into an outage.
+
+## One shard's machines first
+
+This is open, and has no test yet. An independent test stopped one shard's three machines, and the gates later (BS3). The log was closed and stored, and opened again a second after the leaver had gone.
+The other shard then accepted 6 to 8 inputs, and the control group confirmed 8 cues. No segment can be stored without the first shard, so those stayed in the log, as the later supervisors said.
+
+The fix to try: control replicas that have heard `Closing` go on repeating it while some shard's seal stands still, and let through only calls about access, which [reach the store anyway](bug-sl4-a-ban-while-the-venue-waits.md).

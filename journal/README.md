@@ -65,6 +65,8 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Work that was repeated](work-that-was-repeated.md): a director's announcements and assignments, made once.
 - [One way to recover](one-way-to-recover.md): every loss is mended from the kept checkpoint.
 - [Checkpoints that need no archive](checkpoints-that-need-no-archive.md): lanes catch up while most archives are away.
+- [A pass in strips](a-pass-in-strips.md): a heavy provisional pass is shared among threads.
+- [The reach of an island](the-reach-of-an-island.md): who is placed with an island.
 
 ## The log, consensus and the clock
 
@@ -91,6 +93,8 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Slow disks and slow names](slow-disks-and-slow-names.md): two queues that did only work that nobody wanted any more.
 - [The venue's clock](the-venues-clock.md): why one wrong clock cannot move it.
 - [No rule lets four go on](no-rule-lets-four-go-on.md): why five replicas wait after a power cut.
+- [A way round a cut link](a-way-round-a-cut-link.md): followers pass inputs and calls on, and answers back.
+- [Catching up on spare network](catching-up-on-spare-network.md): a follower that is behind gets one piece more in each round trip.
 
 ## History, restoring and upgrading
 
@@ -114,6 +118,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [Formats that can change](formats-that-can-change.md): reading old records by name, from each format's frozen shapes.
 - [What a clean stop leaves in the store](a-clean-stop.md): waiting for the store, and storing bans at once.
 - [A move names its generation](a-move-names-its-generation.md): so that old moves to spares count in no other.
+- [The last tick of a generation](the-last-tick-of-a-generation.md): how a switch makes its last tick final.
 
 ## Networks, keys and security
 
@@ -124,6 +129,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [The price of a handshake](the-price-of-a-handshake.md): a library's default that we paid for everywhere.
 - [A seat and its ticket](a-seat-and-its-ticket.md): a seat is bound to the ticket that was checked for it.
 - [What a stolen key can still do](what-a-stolen-key-can-still-do.md): and the designs that would end it.
+- [Keeping a machine's keys apart (not done)](keeping-a-machines-keys-apart.md): why Landlock alone does not do it.
 
 ## Gates: what they send, and what it costs
 
@@ -156,6 +162,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [One bucket](one-bucket.md): a token bucket for each of a player's gates in place of fourteen reserves, and one message of roles.
 - [The cost of a gate](the-cost-of-a-gate.md): waiting for memory, the longest turn, and a path that is really bad.
 - [What a player costs](what-a-player-costs.md): packets, five tries at cheaper ones, and fewer bytes between machines.
+- [A budget that held by luck](a-budget-that-held-by-luck.md): what passed low budgets, and why no rule makes the ceiling certain.
 
 ## When a gate or a line fails
 

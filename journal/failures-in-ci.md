@@ -36,7 +36,7 @@ The first run with the twins, beside builds and other tests. 3,628 passed and 7 
 | `two_seconds_after_everything_is_back_answers_are_quick_again` | With every input sent through two gates, a shard fell behind again each time that it had caught up | Clients copy few inputs for a while after that |
 | `retries_after_a_machine_has_stalled_are_few_and_die_out_within_a_second` | [Late halos and frames were sent twice](lanes-that-fell-behind.md) | Fixed |
 | `a_gate_that_stops_costs_far_players_on_a_lower_budget_no_more_inputs_than_the_guard_allows` | An expected failure that the twin for inputs has mended, in all 32 shows | It is a test |
-| `no_cue_is_late_and_the_band_stays_in_view_when_a_gate_or_the_logs_leader_fails` | **Not known.** One cue was late after a gate's death. The next build dealt the show anew, and 80 more shows had none | Open |
+| `no_cue_is_late_and_the_band_stays_in_view_when_a_gate_or_the_logs_leader_fails` | [A covering partner had no room for a long cue](bugs/bug-a-partner-has-no-room-for-a-cue.md) | Fixed later |
 
 ## 125067c3
 

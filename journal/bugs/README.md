@@ -16,24 +16,24 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 | A machine's parts read each other's keys | `operations` | `a_part_cannot_read_the_keys_of_the_others_on_its_machine` |
 | A restarted program is told cues again | `client` | `a_program_that_is_restarted_after_a_restore_is_told_no_moment_twice` |
 | Old moves count after a restore; a vote of an earlier release splits; an old client's newcomer | | **None** |
-| The console's Stop | | The `test.fails` in `web/test/console-truth.test.ts` |
-| An archive that is far behind; a large terrain's arrival; cues behind a backlog; a damaged ledger in a switch; a shorter `[history]` on a full store; contradicting entries; readers' limits | | **None** |
+| An archive that is far behind; a large terrain's arrival; cues behind a backlog; a damaged ledger under `up`; readers' limits | | **None** |
+| One who is never ready holds up the queue | `log` | `one_who_is_never_ready_is_passed_over_though_no_leader_lasts_over_a_few_seconds` |
 | A fault or a zone's return at a full house; sim machines whose networks fill | | **None.** They take many machines: `peak.toml`, `peak-losses.toml`, `peak-zone.toml` |
 | Two restores use the same tick numbers | `store` | `a_later_restore_starts_beyond_an_earlier_though_the_clock_is_wrong` |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | A gate's machine loses most of its time | | **None.** `a_gate_that_runs_for_a_tenth_of_the_time_keeps_no_player_and_costs_no_far_newcomer_a_tick` allows for the refused inputs |
-| An intent can outlast its 2 s | | **None.** [Rehearsals whose parts were stopped](bug-an-intent-outlasts-an-election.md#the-search) show it |
+| An intent can outlast its 2 s | `log` | `a_silent_players_intent_ends_within_two_seconds_though_their_partner_is_dead_and_leaders_come_and_go` |
 | A gate and its partner stall together | `simulator` | `no_tick_is_late_though_every_gate_loses_a_third_of_its_time`, `two_gates_that_lose_half_their_time_cost_no_tick_after_three_seconds` |
-| Gates that all lose over half of their time | | **None.** [A rehearsal](../catching-up-under-overload.md#on-real-processes) shows it |
-| A full house misses guards, or skips a final tick; 100,000 are late | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |
+| Gates that all lose over half of their time | `gate` | `a_gate_with_time_for_a_packet_in_every_sixth_tick_sends_final_ticks_in_time` |
+| A full house misses guards; 100,000 are late | | **None.** They take many machines: `peak.toml`, `hundred-thousand.toml` |
 | A crowd that takes over a tick to step | `simulator` | `lanes_that_have_no_room_make_no_tick_late` |
-| Very detailed venues | `world` | `a_move_looks_at_few_of_hundreds_of_zones`, `a_move_looks_at_few_of_the_slabs_under_it`, `a_step_is_quick_in_a_nook_that_earlier_rules_have_packed` |
+| Very detailed venues | `world` | `a_move_looks_at_few_of_hundreds_of_round_zones`, `a_move_looks_at_few_of_the_slabs_under_it`, `a_step_is_quick_in_a_nook_that_earlier_rules_have_packed` |
 | On three cores the doors let in a little too many | | **None.** It takes real cores: `twice-the-load.toml` |
 | The doors close after a fault | `simulator` | `the_doors_stay_open_while_lanes_catch_up_after_a_fault` |
 | A sudden flood of inputs | `simulator` | `an_overload_of_twenty_times_what_a_shard_can_do_makes_no_tick_late` |
 | The schedule restarts after a long stall | `simulator` | `the_schedule_holds_while_no_tick_is_final_for_25_seconds` |
 | Acknowledgements over 50 ms | | `far-side` in `audit/quick.txt`, for bad lines. **None** for a flood or a rush |
-| Each replica is cut from another gate | `log` | `every_gate_is_answered_though_each_replica_is_cut_from_another_of_them` |
+| A slow link to the leader, or only one way to each control replica; a leader that stalls under load | | **None** |
 | Slow disks make answers slow | `simulator` | `on_slow_disks_an_answer_comes_within_the_guards_50_ms` |
 | A leader's stall, with long round trips | `simulator` | `no_tick_is_late_when_one_replica_at_a_time_stalls_and_their_round_trips_take_20_ms` |
 | Far players lose over 0.1% of their inputs | `simulator` | `a_gate_that_stops_costs_no_more_inputs_than_the_guard_allows_just_beyond_250_ms_with_40_of_jitter`; `far-side` in `audit/quick.txt` |
@@ -42,10 +42,9 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 | A change of gate with a ticket that is no longer good | `client` | `final_ticks_go_on_through_a_partner_though_the_login_service_takes_over_three_seconds`. **None** for over 256 at once |
 | An intent can end too soon | `log` | `reports_that_are_held_up_for_seconds_at_a_players_only_gate_end_no_intent_early` |
 | Far players are slow to return | | Both `test.fails` in `web/client/test/homes.test.ts` |
-| A long queue on a line loses final ticks | `transport` | `a_queue_of_three_seconds_that_builds_up_over_eight_costs_no_final_tick`, `a_queue_of_four_seconds_costs_no_final_tick`; for inputs, the client's `a_download_that_adds_six_seconds_costs_no_input` |
+| A sudden queue on a line | `client` | `a_player_with_no_partner_keeps_their_connection_when_a_download_adds_four_seconds_at_once`, `a_download_that_adds_six_seconds_costs_no_input` |
 | A path that narrows loses final ticks | `gate` | `a_path_that_narrows_to_500_bytes_loses_no_final_tick` |
-| Over 300 kbit in a second, on overloaded machines | | **None.** It has been seen only on many machines |
-| A budget of 100 kbit/s can be exceeded | `simulator` | `a_budget_of_100_kbit_holds_while_sound_gates_cannot_hear_each_other`, `long_cues_are_in_time_at_100_kbit_while_sound_gates_cannot_hear_each_other` |
+| A budget is exceeded | | **None.** The simulator's 240 shows with a cut no longer have it |
 | Over four tabs displace each other | `gate` | `five_tabs_that_join_at_once_wait_side_by_side_as_four_do` |
 | A fan who withholds a spectator's ticket | `gate` | `a_fan_who_withholds_a_spectators_ticket_plays_no_longer_than_the_fans_lasts`. No gate alone can pass it: the venue sees only what it sees of a fan whose login service is down, who must stay in: the first case of the gate's `a_performers_seat_ends_with_the_last_performers_ticket_that_it_has_shown` |
 | A full house that all swerves is drawn too far out | | **None.** It takes a full house: `cargo bench -p quayside-gate --bench whole_crowd swerving` |
@@ -56,17 +55,18 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 | A gate that never gets a tick | `gate` | `one_tick_that_a_gate_never_gets_spoils_no_frame` |
 | A thin line is late at times | `gate` | `on_a_line_of_110_kbit_provisional_state_is_as_fresh_as_its_guard_asks` |
 | Overlap along cuts | | **None.** Some runs of `club.toml` show it. In eight trials of `placement`'s club, cuts were 0 to 0.8 cm worse, and the check allows 1 |
-| Islands are split after several faults | `placement` | `islands_in_a_crowd_that_is_cut_are_whole_as_soon_as_a_fault_is_over` |
-| A thick crowd of over 4,500 has islands with newcomers on other nodes | `placement` | `all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd_that_no_node_could_step` |
+| Islands are split after several faults | `placement` | `islands_in_any_crowd_that_is_cut_are_whole_as_soon_as_a_fault_is_over` |
+| Dear islands are cut on nodes with one worker | `placement` | `islands_of_up_to_3000_dear_bodies_are_whole_on_nodes_with_one_worker` |
+| A thick crowd of over 7,500 has islands with newcomers on other nodes | `placement` | `all_of_a_lasting_island_is_on_one_node_in_a_thick_crowd_that_no_node_could_step` |
 | A switch costs players more than its stop | `simulator` | `a_switch_costs_players_no_final_tick_once_its_stop_is_over` |
-| The last ticks before a switch are never sent | `-p quayside` | `the_last_final_ticks_can_be_asked_for_after_a_switch` |
+| `exact` lacks most of the 120 ticks before a switch | `-p quayside` | `each_of_the_last_120_final_ticks_can_be_asked_for_after_a_switch` |
 | A ticket's seats | `log` | `one_ticket_is_given_no_more_than_six_seats_before_the_roll` |
 
 Some aims and limits have such a test too:
 
 | The line | Crate | Test |
 |---|---|---|
-| A thick crowd that stands still is handed about | `placement` | `a_thick_crowd_whose_islands_flicker_is_not_passed_to_and_fro` |
+| A thick crowd that stands still is handed about | `placement` | `no_thick_crowd_whose_islands_flicker_is_passed_to_and_fro` |
 | Old final ticks double a thread's searches | `gate` | `players_who_ask_for_every_old_tick_add_at_most_a_quarter_to_a_threads_searches` |
 | Most disks are rolled back together | `log` | `a_world_whose_disks_all_go_back_together_says_so` |
 | `restore` cannot tell an old backup | `store` | `a_reader_knows_that_a_store_has_been_rolled_back_with_its_doubles` |
@@ -597,4 +597,28 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [Each of a player's gates left a tick to the other](bug-each-gate-left-a-tick-to-the-other.md)
 - [Ticks stayed late for seconds, on machines that were mostly idle](bug-lanes-crowded-onto-half-the-machines.md)
 - [A gate left no room for a partner that it had replaced](bug-room-for-a-replaced-partner.md)
+- [A far newcomer whose gate stalled did not stamp ahead](bug-a-far-newcomer-behind-a-stall.md)
+- [With 64 cues open, the operator could not go off air](bug-a-full-sheet-keeps-the-show-on-air.md)
+- [The bots counted a tick as skipped that a relay still held](bug-a-leavers-tick-counted-as-skipped.md)
+- [A partner had no room for a long cue](bug-a-partner-has-no-room-for-a-cue.md)
+- [A partner that once failed to send a tick never covered that player again](bug-a-partner-that-never-covers-again.md)
+- [In C, a renewal in the queue was put off](bug-a-renewal-in-the-queue-is-put-off.md)
+- [A program that restarted just after a restore was told the lost seconds' cues again](bug-a-restarted-program-forgets-its-cues.md)
+- [The console's Stop ended a set list that was started while its call was on the way](bug-a-stop-ends-the-next-set-list.md)
+- [After a switch, a set list put the broadcast back on air](bug-a-switch-goes-back-on-air.md)
+- [BC1: a replica on a slow line never got a long snapshot](bug-bc1-a-snapshot-that-never-comes.md)
+- [Every gate called its roll at once](bug-every-gate-called-its-roll-at-once.md)
+- [In a browser that refuses storage, the page did not join](bug-no-storage-no-page.md)
+- [One stall shrank a thread's slices for good](bug-one-stall-shrinks-slices-for-good.md)
+- [SC2: an honest client passed its allowance of messages](bug-sc2-an-honest-client-is-slowed-down.md)
+- [A clean stop of a venue that waits left its last inputs unstored (SL1)](bug-sl1-a-waiting-venue-is-stopped.md)
+- [A ban that was confirmed while the venue waited was undone by `restore` (SL4)](bug-sl4-a-ban-while-the-venue-waits.md)
+- [SR1: elections kept the last director, or the last archive, from ever being believed](bug-sr1-elections-starve-the-last-director.md)
+- [Stale pulls kept a replica behind](bug-stale-pulls-keep-a-replica-behind.md)
+- [`status` said nothing of a standby without its store, or of directors that differ](bug-status-was-silent-on-two-faults.md)
+- [The first tick after a switch waited for the director to settle](bug-the-first-tick-after-a-switch.md)
+- [Three commands did harm that nobody had asked for](bug-three-commands-did-harm-unasked.md)
+- [Godot's tall newcomers, a bad set list's exit code, and SC7](bug-three-small-ones-in-libraries-and-commands.md)
+- [Y3: a replica that came back cost timely inputs](bug-y3-healing-refuses-inputs.md)
+- [Y9: islands that fit a node were cut for their time (partly open)](bug-y9-dear-islands-were-cut.md)
 - [Leads that nobody has followed](leads.md)

@@ -1,22 +1,20 @@
 # Leads that nobody has followed
 
-Independent tests of af424dcd, and of the first fixes to it, left these. None has been shown to repeat. A lead that is followed gets a page, or is deleted.
+Independent tests of af424dcd, and of the fixes to it, left these. None has been shown to repeat. A lead that is followed gets a page, or is deleted.
 
 ## By reading
 
-- Directors compare digests only at a checkpoint, and [no operator is told if they differ](../what-a-stolen-key-can-still-do.md). So one faulty director could announce a wrong one.
 - A halt for fuel may drop the sums of rewards that the rules took in their last ticks.
-- `change` may skip its check for the last working gate if another kind of part is already wholly down.
-- With 64 cues open, a call to go off air is refused.
-- Godot may draw a small newcomer at full height.
-- The C library keeps only 33 streams.
-- `--keep-history 6m` means minutes, where an operator may mean months.
+- `operate revoke` keeps a retired key, and exits 1, if a thief has put it back in force before the bundles were updated.
+- `change --shards 65 --dry-run` passes, though the planner's limit is 64.
 
 ## Seen once or twice
 
-- `operate revoke` with an old `tickets.pub` revived a retired key.
+- At a full house, one player once got a final tick at 915 ms. In a zone's cut some got theirs up to 1.3 s late as they changed gate, while their bots stalled for 1.1 s.
+- A storm once answered `Full` with 19 of 22 inside, while its harness stalled.
+- One accepted input vanished from provisional state for a moment, at 30% packet loss.
+- Chromium at 280 ms, with 4% loss and 55 inputs a second, had 62% refused on a loaded computer.
 - A trial `restore` in the operator's folder rewrote `store`, and `repair` then shipped that file. `status` complained, and nothing was lost.
-- A segment just after a switch had no double.
 - A running leader aborts on reading a rotten log entry, and recovers when it is restarted.
 - One client got two ticks 2.3 s late as a machine came back.
 - `upgrade --take-over` on gathered folders said "is up to date", and carrying them back then opened a branch.
@@ -26,12 +24,13 @@ Independent tests of af424dcd, and of the first fixes to it, left these. None ha
 
 ## Fixes that no independent test has tried to break
 
-- All of the page's and the console's, and the clients': cues, stamps, the view, large venues, and C, C# and Godot. The Godot add-on has only been compiled since.
-- A crowded tick (L1) and a takeover's lapse (J12) were only read.
-- In the store: M4, M6, R7 to R10, TO8, the feed and the broadcast. In operations: layouts, keys, full disks and damaged ledgers, and Kubernetes.
-- The fixes to those tests' own finds: BG1, BR1 to BR3, BO1, BO2, and BK1 to BK4.
-- A switch's vote in rounds, and pruning after an upgrade.
-- All the twins, the threads that stand in, and the shorter wait for a mark's second disk.
+- C# and Godot. The Godot add-on has only been compiled since af424dcd.
+- A crowded tick (L1) and a takeover's lapse (J12) were only read. So were the shorter wait for a mark's second disk, and a trial's pruning.
+- In the store: M4, M6, R7 to R10 and TO8. In operations: layouts, keys and Kubernetes. A switch's vote was never made to split.
+- The order of a busy shard's inputs, passes in strips, the tree of closed zones, the spread of rolls, and the budget's headroom.
+- Narrow and full paths, a partner's cover and stale pulls were only read.
+- A set list's version, and a native program's saved cues.
+- The fixes to those tests' own finds: BG1, BR1 to BR3, BO1, BO2, BC1, BC2, and BS1 to BS3.
 
 ## Tests that a review found less strict, and that are still so
 

@@ -45,3 +45,12 @@ Beside two release builds and some tests. One test failed, in 1,768 s.
 | Job | Cause | What was done |
 |---|---|---|
 | `a_budget_of_100_kbit_holds_and_no_long_cue_is_late_when_a_gate_dies_pauses_or_drains` | One show of 270 sent a player 100.6 kbit in a drain. The old gate had left room for the next gate's first frame, but not for that gate's bucket and the next partner's welcomes, and went on sending the far crowd | The far crowd now gives way to both buckets |
+
+## 702ab1df
+
+Beside builds and other tests, while the host took up to a third of the time. We stopped it after 2,080 s, with half of the simulator's tests and most crates' own still to run.
+
+| Job | Cause | What was done |
+|---|---|---|
+| Two tests of `visiting.test.ts` | The venue closed its doors as overloaded, at a load of over 500, and the page did not get in again. We did not trace it | Open |
+| `a_budget_of_100_kbit_holds_and_no_long_cue_or_tick_is_late_while_sound_gates_cannot_hear_each_other` | One show sent a player 100.2 kbit | [Every budget leaves room for what a partner sends unbilled](a-budget-that-held-by-luck.md) |

@@ -10,13 +10,14 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 | The line | Crate | Test |
 |---|---|---|
 | The archives' machines are stopped first | `-p quayside` | `the_store_has_all_that_was_confirmed_though_the_archives_machines_were_stopped_first` |
-| The other ways in which history is lost or left unstored | | **None** |
+| One shard's machines are stopped first, and the other ways in which history is lost or left unstored | | **None** |
 | A director's false ticks, or one key while both others are away | | **None** |
 | A gate's key | `log` | `a_gate_cannot_act_for_a_player_who_has_never_come_to_it`, `a_stolen_gate_key_cannot_fill_disks_that_hold_three_times_what_the_players_need`. **None** for a sim node's, or the feed's token |
 | A machine's parts read each other's keys | `operations` | `a_part_cannot_read_the_keys_of_the_others_on_its_machine` |
 | A restarted program is told cues again | `client` | `a_program_that_is_restarted_after_a_restore_is_told_no_moment_twice` |
 | Old moves count after a restore; a vote of an earlier release splits; an old client's newcomer | | **None** |
-| An archive that is far behind; a large terrain's arrival; cues behind a backlog; a damaged ledger under `up`; readers' limits | | **None** |
+| An archive that is far behind | `archive` | `an_archive_that_is_far_behind_holds_few_segments_of_a_festival` |
+| A large terrain's arrival; cues behind a backlog; a damaged ledger under `up`; readers' limits | | **None** |
 | One who is never ready holds up the queue | `log` | `one_who_is_never_ready_is_passed_over_though_no_leader_lasts_over_a_few_seconds` |
 | A fault or a zone's return at a full house; sim machines whose networks fill | | **None.** They take many machines: `peak.toml`, `peak-losses.toml`, `peak-zone.toml` |
 | Two restores use the same tick numbers | `store` | `a_later_restore_starts_beyond_an_earlier_though_the_clock_is_wrong` |
@@ -33,7 +34,7 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 | A sudden flood of inputs | `simulator` | `an_overload_of_twenty_times_what_a_shard_can_do_makes_no_tick_late` |
 | The schedule restarts after a long stall | `simulator` | `the_schedule_holds_while_no_tick_is_final_for_25_seconds` |
 | Acknowledgements over 50 ms | | `far-side` in `audit/quick.txt`, for bad lines. **None** for a flood or a rush |
-| A slow link to the leader, or only one way to each control replica; a leader that stalls under load | | **None** |
+| A follower with a full disk; a slow link to the leader, or only one way to each control replica; a leader that stalls under load | | **None** |
 | Slow disks make answers slow | `simulator` | `on_slow_disks_an_answer_comes_within_the_guards_50_ms` |
 | A leader's stall, with long round trips | `simulator` | `no_tick_is_late_when_one_replica_at_a_time_stalls_and_their_round_trips_take_20_ms` |
 | Far players lose over 0.1% of their inputs | `simulator` | `a_gate_that_stops_costs_no_more_inputs_than_the_guard_allows_just_beyond_250_ms_with_40_of_jitter`; `far-side` in `audit/quick.txt` |

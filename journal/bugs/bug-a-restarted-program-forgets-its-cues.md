@@ -14,6 +14,6 @@
 | The client guesses | A restarted program is sent the same bytes as one that was away for the lost seconds, which must be told |
 | The library writes a file | It lives in someone else's process, on platforms that have no place where it may write unasked |
 
-**Tests.** `a_program_that_is_restarted_after_a_restore_is_told_no_moment_twice` was expected to fail, and gave the second run nothing. It now gives it what the first saved. Also `saved_cues_that_are_cut_short_or_stale_change_nothing`, and in the C library `saved_cues_are_copied_only_where_they_fit_and_are_taken_back`.
+**Tests.** `a_program_that_saves_its_cues_and_is_restarted_after_a_restore_is_told_no_moment_twice` was expected to fail, and gave the second run nothing. It now gives it what the first saved. Also `saved_cues_that_are_cut_short_or_stale_change_nothing`, and in the C library `saved_cues_are_copied_only_where_they_fit_and_are_taken_back`.
 
 **Cost.** Two more functions in each library. Nothing, for a program that does not call them.

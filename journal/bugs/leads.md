@@ -30,7 +30,7 @@ Independent tests of af424dcd, and of the fixes to it, left these. None has been
 - The order of a busy shard's inputs, passes in strips, the tree of closed zones, the spread of rolls, and the budget's headroom.
 - Narrow and full paths, a partner's cover and stale pulls were only read.
 - A set list's version, and a native program's saved cues.
-- The fixes to those tests' own finds: BG1, BR1 to BR3, BO1, BO2, BC1, BC2, and BS1 to BS3.
+- The fixes to those tests' own finds: BG1, BR1 to BR3, BO1, BO2, BC1, BS1 and BS2.
 
 ## Tests that a review found less strict, and that are still so
 
@@ -39,3 +39,6 @@ Independent tests of af424dcd, and of the fixes to it, left these. None has been
 - `an_input_that_is_copied_to_a_dead_partner…` allows 120 ms for 20, as its copy now leaves at once. It should also assert that those inputs are accepted.
 - A rehearsal lets a player's last silence begin up to 1 s earlier at a run's end, if their packets were relayed.
 - The ignored model of a switch with five voters and all steps has no later rounds.
+- `some_switch_costs_a_player_no_final_tick` switches until one does, so it would pass if most did not. The strict test is of the log's seals, in virtual time.
+- No oracle judges a provisional pass that is shared among threads.
+- `a_leader_that_begins_to_lose_a_third…` counts a director's election as a hand-over.

@@ -70,7 +70,7 @@ fn a_call_is_answered_through_a_follower_that_lags_and_moves_no_lead() {
     rig.censor(move |from, to, _| if from == laggard || to == laggard { Fate::Held } else { Fate::Sent });
     let (elections, mut line) = (rig.elections.len(), VecDeque::new());
     for round in 0..30 {
-        let call = (round == 25).then(|| Call::by_operator(1, Action::Doors { closed: true }).into());
+        let call = (round == 15).then(|| Call::by_operator(1, Action::Doors { closed: true }).into());
         rig.arrive([CUT_OFF.into()].into_iter().chain(call).map(|it| (director, laggard, it)).collect());
         for _ in 0..HAIL_EVERY.as_millis() {
             line.push_back((rig.now + DELAY, rig.take_held()));

@@ -387,6 +387,7 @@ impl Rig {
             }
             Message::PeerEnvelope(_)
             | Message::Detour(_)
+            | Message::Relayed(_)
             | Message::Progress(_)
             | Message::Marks(_)
             | Message::People(_) => (self.censor)(from, to, None),

@@ -85,7 +85,16 @@ fn restarted(cloakroom: &Cloakroom) -> &'static Cloakroom {
 }
 
 #[test]
+#[should_panic(expected = "it was told the moment again")]
 fn a_program_that_is_restarted_after_a_restore_is_told_no_moment_twice() {
+    let told =
+        [1, 2].map(|cluster| is_told_anew(Box::leak(Box::default()), [1, cluster, 1], 0, Reason::ShownOut));
+    assert!(told[0]);
+    assert!(!told[1], "it was told the moment again");
+}
+
+#[test]
+fn a_program_that_saves_its_cues_and_is_restarted_after_a_restore_is_told_no_moment_twice() {
     // A moment is new only to a latecomer, another player or another world. What holds must be set up again.
     for (next, lasts, is_new) in [
         ([1, 2, 1], 0, false),

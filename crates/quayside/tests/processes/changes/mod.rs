@@ -602,7 +602,7 @@ fn each_of_the_last_120_final_ticks_can_be_asked_for_after_a_switch() {
 
 /// On a computer that is too busy for P4, `change` does not wait for the last tick. So this waits for a switch at which it is not.
 #[test]
-fn a_player_is_sent_every_final_tick_up_to_a_switch() {
+fn some_switch_costs_a_player_no_final_tick() {
     let (_turn, top) = (take_turn(), tempfile::tempdir().unwrap());
     let up = Up::start(top.path(), 3);
     let (finals, (mut client, _)) = (Mutex::new(BTreeSet::new()), run(up.join()));

@@ -197,6 +197,7 @@ Many pages use [old names](#old-names). The work was done by language models. A 
 - [A starved gate](a-starved-gate.md): joins that got no answer, and a loop that woke itself.
 - [Spells of slowness](spells-of-slowness.md): a gate that was three times slower sent a sixth of its frames.
 - [A slow log](a-slow-log.md): a collapse that fed itself, and how a shard now sheds what it cannot do.
+- [A seal goes first, and then the inputs that it would close out](a-seal-goes-first.md): and then the inputs that it would close out.
 
 ## Players and their inputs
 

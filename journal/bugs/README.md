@@ -622,4 +622,5 @@ Ticks were final under 1 ms later at p50 and p99. Acknowledgements took 41.5 ms 
 - [Godot's tall newcomers, a bad set list's exit code, and SC7](bug-three-small-ones-in-libraries-and-commands.md)
 - [Y3: a replica that came back cost timely inputs](bug-y3-healing-refuses-inputs.md)
 - [Y9: islands that fit a node were cut for their time (partly open)](bug-y9-dear-islands-were-cut.md)
+- [A follower whose disk is full passes no inputs round a cut link (open)](bug-a-full-follower-passes-nothing-on.md)
 - [Leads that nobody has followed](leads.md)

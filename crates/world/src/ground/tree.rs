@@ -289,13 +289,13 @@ mod tests {
         };
         let zones = (1000..1000 + (seed / 2 % 2) * (70 + 2 * seed)).map(|nth| (nth, block(nth).rect));
         venue.zones.extend(zones.map(zone));
-        venue.blocks.truncate(if seed % 8 >= 6 { 3 } else { usize::MAX });
+        venue.blocks.truncate(if seed >= 60 && seed % 4 >= 2 { 3 } else { usize::MAX });
         venue
     }
 
     #[test]
     fn the_blocks_that_decide_a_move_give_what_all_of_them_give() {
-        for seed in 0..60 {
+        for seed in 0..88 {
             let rules = [Rules::Fourth, Rules::Fifth, Rules::LATEST][seed as usize % 5 % 3];
             let searched = Ground::new(&pile(seed)).under(rules);
             let mut scanned = searched.clone();

@@ -515,3 +515,9 @@ Does a real power cut of every log machine, with five replicas, lose an acknowle
 
 Stale pulls, catching up, partners that stop covering, the order of a shard's inputs and the sharing of islands have all been changed since, each tested in virtual time or with a small crowd.
 Is each fault now over within 2 s at a full house, and has a healthy peak paid for it? The first three scenarios are played again on a set like the last, and the peak twice, in turn with cf3f1151.
+Two more were asked on the same set, once the first runs were in. Is it the rolls that make ticks late? And do five replicas, which `init` gives, ride out what three do not?
+
+## The twenty-eighth question
+
+The healthy peak's seals and answers are later than cf3f1151's. Is it [the new order of a busy shard's work](a-seal-goes-first.md), or one of the other changes to the log? One computer's replicas are never slow enough to show it.
+702ab1df has all of the others. It plays the peak in turn with cf3f1151 and the new build, on a set like the last.

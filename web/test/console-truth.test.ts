@@ -212,7 +212,9 @@ test("a set list in UTF-16 runs, and Skip, Pause and the doors keep the keyboard
   );
   const page = await openConsole();
   onTestFinished(() => demo.ask("v1/set-list", "DELETE").then(() => demo.operate("open-doors")));
-  await page.setInputFiles("#set-file", { name: "set.toml", mimeType: "text/plain", buffer });
+  await eventually(() => page.innerText("#set-words")).not.toBe("");
+  const [chooser] = await Promise.all([page.waitForEvent("filechooser"), page.click("#set-run")]);
+  await chooser.setFiles({ name: "set.toml", mimeType: "text/plain", buffer });
   await page.locator("#set-items").getByText("Café 2").waitFor();
   for (const id of ["set-skip", "set-pause", "doors"]) {
     await page.press(`#${id}`, "Enter");

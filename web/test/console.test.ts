@@ -252,8 +252,10 @@ test("the console runs, pauses and skips a set list, and a player is told each s
     buffer: Buffer.from(item("<i>One</i>") + item("Two")),
   };
   await page.getByText("you are the operator").waitFor();
+  await eventually(() => page.innerText("#set-words")).not.toBe("");
 
-  const first = await encore(page.setInputFiles("#set-file", file), (it) => it === "<i>One</i>");
+  const [chooser] = await Promise.all([page.waitForEvent("filechooser"), page.click("#set-run")]);
+  const first = await encore(chooser.setFiles(file), (it) => it === "<i>One</i>");
   await eventually(() => page.innerText("#set-items [aria-current]")).toContain("<i>One</i>");
   const paused = await encore(press(page, "Pause"), (it) => it === "");
   const resumed = await encore(press(page, "Resume"), (it) => it !== "");

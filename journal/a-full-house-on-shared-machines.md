@@ -517,7 +517,40 @@ Stale pulls, catching up, partners that stop covering, the order of a shard's in
 Is each fault now over within 2 s at a full house, and has a healthy peak paid for it? The first three scenarios are played again on a set like the last, and the peak twice, in turn with cf3f1151.
 Two more were asked on the same set, once the first runs were in. Is it the rolls that make ticks late? And do five replicas, which `init` gives, ride out what three do not?
 
+**No. The long stalls are gone, but a shard that has lost a replica still makes single ticks late, and the healthy peak has paid.** The median machine lost 1% of its time. dea25e46 is 3edac681 with [the rolls spread out](bugs/bug-every-gate-called-its-roll-at-once.md), which we found in the first runs' events.
+Each cell has the late ticks that nothing excuses. The builds did not play strictly in turn, and the seed picks other victims each time.
+
+| | cf3f1151 | 3edac681 | dea25e46 | The same, with five replicas |
+|---|---|---|---|---|
+| `peak` | [0](../benchmarks/runs/shared-machines/z9-peak-cf3f1151.json), [0](../benchmarks/runs/shared-machines/z19-peak-cf3f1151.json): both pass | [0](../benchmarks/runs/shared-machines/z8-peak-3edac681.json) | [1](../benchmarks/runs/shared-machines/z12-peak-dea25e46.json), [0](../benchmarks/runs/shared-machines/z14-peak-dea25e46.json) | |
+| Its seals, p99, ms | 332, 332 | 347 | 348, 360 | |
+| Its answers, p99, ms | 41, 44 | 50 | 50, 66 | |
+| `peak-losses` | [6](../benchmarks/runs/shared-machines/z15-peak-losses-cf3f1151.json), and 0.2% of timely inputs refused | [26](../benchmarks/runs/shared-machines/z5-peak-losses-3edac681.json) | [50](../benchmarks/runs/shared-machines/z10-peak-losses-dea25e46.json) | [3](../benchmarks/runs/shared-machines/z17-peak-losses-five-dea25e46.json) |
+| `peak-zone` | | [65](../benchmarks/runs/shared-machines/z6-peak-zone-3edac681.json), void | [18](../benchmarks/runs/shared-machines/z11-peak-zone-dea25e46.json) | [125](../benchmarks/runs/shared-machines/z18-peak-zone-five-dea25e46.json) |
+| `bad-night` | [1,061](../benchmarks/runs/shared-machines/z16-bad-night-cf3f1151.json) | [105](../benchmarks/runs/shared-machines/z7-bad-night-3edac681.json) | [293](../benchmarks/runs/shared-machines/z13-bad-night-dea25e46.json) | |
+| There, until ticks were on time after everything was killed | 6.7 s | 3.9 s | 4.9 s | |
+
+- **The control group's leader no longer stalls.** In the two runs of dea25e46 that we traced it had no stall over 18 ms and no election. Before, it had a stall about every 3 s.
+- **We saw no replica's answers to lanes run away,** and no player was sent over 285 kbit, after an outage either.
+- **What is late now is a seal.** Nearly all waited for a shard with one follower, on machines of three cores that also run an archive or lose time. Five replicas on the same 15 machines rode out one machine's loss best, and a zone's worst.
+- **Home shards decay.** In `bad-night` a gate sent 1,020 batches a second until half of the pit reconnected, then 2,300, and 3,340 after everything was killed. Each goes to every replica.
+  The log's machines then spent 45% of their time in the kernel, and most late ticks came after that. Nothing sends a player back to a gate of their shard. That is the next thing to mend.
+- In `peak-zone` two inputs were stamped ahead by players nearer than 250 ms, a second after their lag had ended. We did not trace it.
+
 ## The twenty-eighth question
 
 The healthy peak's seals and answers are later than cf3f1151's. Is it [the new order of a busy shard's work](a-seal-goes-first.md), or one of the other changes to the log? One computer's replicas are never slow enough to show it.
 702ab1df has all of the others. It plays the peak in turn with cf3f1151 and the new build, on a set like the last.
+
+**It is the new order.** The set's processors were slower, and no run passed.
+
+| | cf3f1151: [first](../benchmarks/runs/shared-machines/z22-peak-cf3f1151.json), [second](../benchmarks/runs/shared-machines/z25-peak-cf3f1151.json) | 702ab1df: [first](../benchmarks/runs/shared-machines/z20-peak-702ab1df.json), [second](../benchmarks/runs/shared-machines/z23-peak-702ab1df.json) | dea25e46: [first](../benchmarks/runs/shared-machines/z21-peak-dea25e46.json), [second](../benchmarks/runs/shared-machines/z24-peak-dea25e46.json) |
+|---|---|---|---|
+| Late ticks | 2, 0 | 0, 0 | 0, 5 |
+| Seals, p99, ms | 349, 343 | 347, 347 | **360, 361** |
+| Answers, p99, ms | 75, 55 | 58, 59 | 65, 70 |
+| An input is missing, at worst, ms | 174, 107 | 100, 107 | **195, 178** |
+| Guards on accepting far players' inputs that were missed | 1, 0 | 3, 0 | 0, 0 |
+
+A share of up to 20 ms now counts as quick, where it was 10, so seals share turns with longer ones. That is from reading. dea25e46 differs from 702ab1df in smaller ways too.
+The order refuses fewer inputs, and costs seals about 14 ms at p99. P4 comes first, so it should be undone, or its limit put back. "Keep a flooded shard's seals on time, and serve closing ticks first" reverts cleanly, but the simulator's tests have not been run without it.

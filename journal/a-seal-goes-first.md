@@ -78,3 +78,7 @@ Neither was made cheaper. A profile of the scale model was flat. The one large s
 - A share is still a count. One that shrank with the machine's speed would need few of these rules, but the simulator's is already one input, so it could not be tested there.
 - With stalls of up to 40 ms nothing is gained. We did not trace that.
 - The power cut has not been played again.
+
+## At a full house
+
+It makes a healthy peak's seals [about 14 ms later at p99](a-full-house-on-shared-machines.md#the-twenty-eighth-question), which no model had shown. That is open.

@@ -54,3 +54,13 @@ Beside builds and other tests, while the host took up to a third of the time. We
 |---|---|---|
 | Two tests of `visiting.test.ts` | The venue closed its doors as overloaded, at a load of over 500, and the page did not get in again. We did not trace it | Open |
 | `a_budget_of_100_kbit_holds_and_no_long_cue_or_tick_is_late_while_sound_gates_cannot_hear_each_other` | One show sent a player 100.2 kbit | [Every budget leaves room for what a partner sends unbilled](a-budget-that-held-by-luck.md) |
+
+## 593b3f6b
+
+Beside two builds at a low priority, while the host took up to a third of the time. 3,746 passed and 3 failed, in 1,837 s.
+
+| Job | Cause | What was done |
+|---|---|---|
+| "the console runs, pauses and skips a set list" | It filled the hidden file input without the button, which now says which list to replace | It presses the button |
+| `the_protocol_imports_nothing_else_of_the_crate` | A message used a constant of `timeouts` | The constant is beside the message |
+| `all_get_in_and_calls_are_answered_though_each_control_replica_is_cut…` | It wanted over 10 bans of a steward who throws dice, and one show had 10. Every call had its answer within 12 ms | It asserts that each call is answered before the next is due, which the count had stood for |

@@ -19,7 +19,7 @@ There is a row for each bug under [Bugs](../../docs/known-issues.md#bugs). Each 
 | An archive that is far behind | `archive` | `an_archive_that_is_far_behind_holds_few_segments_of_a_festival` |
 | A large terrain's arrival; cues behind a backlog; a damaged ledger under `up`; readers' limits | | **None** |
 | One who is never ready holds up the queue | `log` | `one_who_is_never_ready_is_passed_over_though_no_leader_lasts_over_a_few_seconds` |
-| A fault or a zone's return at a full house; sim machines whose networks fill | | **None.** They take many machines: `peak.toml`, `peak-losses.toml`, `peak-zone.toml` |
+| A fault or a zone's return at a full house; sim machines whose networks fill | | **None.** They take many machines: `peak.toml`, `peak-losses.toml`, `peak-zone.toml`, `bad-night.toml` |
 | Two restores use the same tick numbers | `store` | `a_later_restore_starts_beyond_an_earlier_though_the_clock_is_wrong` |
 | A full house is late if two of a shard's machines lose half their time | `simulator` | `no_tick_is_late_though_two_of_a_shards_three_replicas_lose_half_their_time` |
 | A gate's machine loses most of its time | | **None.** `a_gate_that_runs_for_a_tenth_of_the_time_keeps_no_player_and_costs_no_far_newcomer_a_tick` allows for the refused inputs |

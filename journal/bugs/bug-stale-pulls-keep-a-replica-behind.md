@@ -13,4 +13,6 @@ We first blamed the archives, which were catching up then. They sent too few pul
 
 **Test.** `a_replica_that_was_behind_answers_only_the_last_pull_of_each_lane`, in the crate `log`.
 
+In three later full houses with a replica away, its fellow sent lanes 10 to 20 MB a second, in the seconds that we looked at. Single ticks were still late.
+
 **Cost.** None.

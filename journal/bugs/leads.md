@@ -11,6 +11,7 @@ Independent tests of af424dcd, and of the fixes to it, left these. None has been
 ## Seen once or twice
 
 - At a full house, one player once got a final tick at 915 ms. In a zone's cut some got theirs up to 1.3 s late as they changed gate, while their bots stalled for 1.1 s.
+- In one full house, two inputs were stamped ahead by players nearer than 250 ms.
 - A storm once answered `Full` with 19 of 22 inside, while its harness stalled.
 - One accepted input vanished from provisional state for a moment, at 30% packet loss.
 - Chromium at 280 ms, with 4% loss and 55 inputs a second, had 62% refused on a loaded computer.

@@ -160,8 +160,6 @@ pub const FRAME_BUDGET: Duration = Duration::from_millis(24);
 pub const LOT_TIME: Duration = Duration::from_millis(12);
 /// One is also added for any single lot that takes longer.
 pub const HEAVIEST_LOT_TIME: Duration = Duration::from_millis(20);
-/// A sim node shares a longer pass among up to so many workers. With more, its final lane would be what takes longest.
-pub const MOST_PASS_WORKERS: usize = 3;
 /// How long the control group goes by a director's count of the places.
 pub const PLACES_BELIEVED_FOR: Duration = Duration::from_secs(1);
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use quayside_cluster::Address;
-use quayside_cluster::timeouts::MOST_PASS_WORKERS;
+use quayside_cluster::protocol::message::MOST_PASS_WORKERS;
 use quayside_director::Director;
 use quayside_host::files::{Files, OwnFolder, is_out_of_space};
 use quayside_host::priority::Priority;

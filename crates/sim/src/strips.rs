@@ -7,7 +7,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use quayside_cluster::Event;
-use quayside_cluster::timeouts::{LOT_TIME, MOST_PASS_WORKERS};
+use quayside_cluster::protocol::message::MOST_PASS_WORKERS;
+use quayside_cluster::timeouts::LOT_TIME;
 use quayside_wire::Time;
 use quayside_world::{Axis, Body, Bounds, Place};
 

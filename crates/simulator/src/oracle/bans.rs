@@ -24,6 +24,8 @@ pub struct Bans {
     pub overtaken: BTreeSet<CallId>,
     /// The longest from a call to a gate's last serving its player.
     slowest: Duration,
+    /// How long each call waited for its first answer, which may be a refusal.
+    waits: BTreeMap<CallId, Duration>,
 }
 
 impl Bans {
@@ -53,6 +55,13 @@ impl Bans {
             self.in_force.entry(player).or_insert((*called, now));
         }
         Ok(expelled_by(record).map(|body| (body, *called)))
+    }
+
+    /// An answer has reached its caller.
+    pub fn heard(&mut self, now: Duration, id: CallId) {
+        if let Some(&(called, _)) = self.called.get(&id) {
+            self.waits.entry(id).or_insert(now - called);
+        }
     }
 
     /// No fault excuses a gate, however long it has kept the ban from it.
@@ -128,6 +137,7 @@ impl Bans {
         let stays = inside.values().find(|body| expelled.contains(*body));
         promise!(11, stays.is_none(), "{stays:?} is still in the venue, though a steward took it out");
         summary.slowest_ban = self.slowest;
+        summary.waits_of_calls = self.waits.values().copied().collect();
         Ok(expelled)
     }
 }

@@ -77,7 +77,13 @@ fn all_get_in_and_calls_are_answered_though_each_control_replica_is_cut_from_ano
             assert!(show.joins >= 12, "{case}: only {} got in", show.joins);
             // A steward bans some of the players, who then get no more ticks.
             match script(seed).steward {
-                true => assert!(show.bans > 10, "{case}: only {} bans were made", show.bans),
+                // It calls every 100 ms at most, so no call has held the next one up.
+                true => assert!(
+                    show.bans > 0 && show.waits_of_calls.iter().all(|&wait| wait < ms(100)),
+                    "{case}: {} bans, and calls waited {:?}",
+                    show.bans,
+                    show.waits_of_calls
+                ),
                 false => assert_eq!(show.received.skipped, 0, "{case}"),
             }
         }

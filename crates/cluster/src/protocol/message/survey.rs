@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::protocol::ids::LotId;
 use crate::protocol::packed::Packed;
-use crate::timeouts::MOST_PASS_WORKERS;
+
+/// A sim node shares a long pass among up to so many workers. With more, its final lane would be what takes longest.
+pub const MOST_PASS_WORKERS: usize = 3;
 
 /// A lot's owner to the leading director, a few times a second. It is only advice: any placement is correct.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
